@@ -16,19 +16,26 @@ import io.quorate.sql.Session;
 import io.quorate.sql.SessionOptions;
 import io.quorate.sql.runtime.ExecutionControl;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
-/** The parts of a node that its SQL connections share. {@code relaySessions} has each session's latest attachment. */
+/**
+ * The parts of a node that its SQL connections share.
+ *
+ * @param relaySessions each session's latest attachment
+ * @param killedSessionIds the routers' sessions that this node has recently killed
+ */
 record ListenerContext(
         SqlListener.Backend backend,
         ListenerLimits limits,
         ListenerStatistics statistics,
         Authenticator authenticator,
         OpenLogins openLogins,
-        ConcurrentMap<Long, RelaySession> relaySessions) {
+        ConcurrentMap<Long, RelaySession> relaySessions,
+        Set<Long> killedSessionIds) {
     private static final int MAX_MYSQL_COLLATION_ID = 323;
 
     /** Checks a login, and then either runs {@code continuation} or closes {@code connection} with an error. */

@@ -42,7 +42,7 @@ final class RelaySession implements ResponseTarget {
     static final Duration LOCK_RETENTION = Duration.ofSeconds(2);
 
     /** How long a killed session refuses the attachments of a router that has not read its error. */
-    private static final Duration KILL_RETENTION = Duration.ofSeconds(5);
+    private static final Duration KILL_RETENTION = Duration.ofMinutes(1);
 
     private static final Duration ACTIVITY_REPORT_TIMEOUT = Duration.ofSeconds(1);
 
@@ -80,7 +80,6 @@ final class RelaySession implements ResponseTarget {
     /** Whether the router learns when the running command computes. A first attempt is spared that cost. */
     private volatile boolean reportsActivity;
 
-    private volatile boolean killed;
     private boolean running;
     private boolean terminated;
 
@@ -105,7 +104,7 @@ final class RelaySession implements ResponseTarget {
             if (predecessor != null && predecessor.attach.generation() >= attach.generation()) {
                 throw new SqlException(ErrorCode.QUERY_INTERRUPTED, "The router has attached this session again");
             }
-            if (predecessor != null && predecessor.killed) {
+            if (context.killedSessionIds().contains(attach.sessionId())) {
                 throw createKillError();
             }
             RelaySession successor = new RelaySession(context, connection, attach, acceptance.account());
@@ -268,14 +267,8 @@ final class RelaySession implements ResponseTarget {
 
     private void releaseAttachment() {
         processor.closeStatements();
-        commandPayload = new byte[0];
         var _ = predecessorReleased.thenRun(() -> {
-            Runnable removal = () -> context.relaySessions().remove(attach.sessionId(), this);
-            if (killed) {
-                var _ = eventLoop.schedule(removal, KILL_RETENTION.toNanos(), TimeUnit.NANOSECONDS);
-            } else {
-                removal.run();
-            }
+            context.relaySessions().remove(attach.sessionId(), this);
             released.complete(null);
         });
     }
@@ -413,7 +406,12 @@ final class RelaySession implements ResponseTarget {
 
     /** Thread-safe. */
     private void scheduleKill() {
-        killed = true;
+        Set<Long> killedIds = context.killedSessionIds();
+        long sessionId = attach.sessionId();
+        if (killedIds.add(sessionId)) {
+            var _ = eventLoop.schedule(
+                    () -> killedIds.remove(sessionId), KILL_RETENTION.toNanos(), TimeUnit.NANOSECONDS);
+        }
         eventLoop.execute(this::killSession);
     }
 

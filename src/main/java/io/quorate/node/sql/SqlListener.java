@@ -64,7 +64,8 @@ public final class SqlListener implements AutoCloseable {
                 new ListenerStatistics(backend, limits, registry),
                 new Authenticator(backend.accounts()::findAccount, System::nanoTime),
                 openLogins,
-                new ConcurrentHashMap<>());
+                new ConcurrentHashMap<>(),
+                ConcurrentHashMap.newKeySet());
         publisher = new NodeStatePublisher(backend);
         routers = new RouterConnections(
                 context, publisher, backend.replica().getNodeId().name(), credentials.adminTokens());

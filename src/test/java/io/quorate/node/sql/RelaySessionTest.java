@@ -107,7 +107,8 @@ class RelaySessionTest {
                 new ListenerStatistics(backend, limits, registry),
                 authenticator,
                 new OpenLogins(accounts),
-                new ConcurrentHashMap<>());
+                new ConcurrentHashMap<>(),
+                ConcurrentHashMap.newKeySet());
         ChannelInitializer<Channel> initializer = new ChannelInitializer<>() {
             @Override
             protected void initChannel(Channel channel) {
