@@ -54,12 +54,12 @@ final class PrimaryBalancer {
                             .filter(GroupView::isPrimaryDrained)
                             .isPresent()
                     || !isMigrating(move)) {
-                move.execute(client, REQUEST_TIMEOUT);
+                String primary = move.execute(client, REQUEST_TIMEOUT).primary();
                 LOG.info(
                         "moved the primary of group {} from {} to {}",
                         move.group(),
                         move.source().id(),
-                        move.target().id());
+                        primary);
             }
         } catch (OperationException e) {
             LOG.warn("cannot move the primary of group {}: {}", move.group(), e.getMessage());

@@ -210,21 +210,7 @@ class FullDiskIT {
         List<String> replicas = CLUSTER.listReplicas(GROUP);
         List<String> fullNodes = replicas.subList(0, 2);
         try {
-            waitUntil("two full replicas serve reads", () -> {
-                for (String id : fullNodes) {
-                    // The reserve is a third of the capacity, and a replica serves reads down to half of it.
-                    INJECTORS
-                            .get(id)
-                            .setCapacity(measureUsedBytes(CLUSTER.getConfig().getNode(id)) * 10 / 7);
-                }
-                GroupView group = CLUSTER.readGroup(GROUP);
-                return group.isHealthy()
-                        && group.listStatuses().stream()
-                                .filter(status -> status.alerts().toString().contains("avoids the primary role"))
-                                .map(NodeStatus::id)
-                                .toList()
-                                .equals(fullNodes);
-            });
+            fillReplicas(fullNodes);
 
             assertThat(CLUSTER.runCommand("drain", "--node", replicas.getLast())
                             .assertExitCode(3)
@@ -264,6 +250,45 @@ class FullDiskIT {
             setCapacities(16 * CAPACITY_BYTES);
         }
         CLUSTER.waitUntilHealthy(GROUP);
+    }
+
+    @Test
+    void drainsThePrimaryAlthoughItsPreferredSuccessorIsFull() throws Exception {
+        setCapacities(16 * CAPACITY_BYTES);
+        CLUSTER.waitUntilHealthy(GROUP);
+        NodeConfig primary = CLUSTER.getConfig().getNode(CLUSTER.waitForPrimary(GROUP));
+        String preferred = CLUSTER.listReplicas(GROUP).stream()
+                .filter(id -> !CLUSTER.getConfig().getNode(id).zone().equals(primary.zone()))
+                .findFirst()
+                .orElseThrow();
+        try {
+            fillReplicas(List.of(preferred));
+
+            CLUSTER.runCommand("drain", "--node", primary.id(), "--timeout=30s").assertExitCode(0);
+
+            assertThat(CLUSTER.waitForPrimary(GROUP)).isNotIn(primary.id(), preferred);
+        } finally {
+            setCapacities(16 * CAPACITY_BYTES);
+            CLUSTER.runCommand("undrain", "--node", primary.id()).assertExitCode(0);
+        }
+    }
+
+    private static void fillReplicas(List<String> fullNodes) {
+        waitUntil("the full replicas serve reads", () -> {
+            for (String id : fullNodes) {
+                // The reserve is a third of the capacity, and a replica serves reads down to half of it.
+                INJECTORS
+                        .get(id)
+                        .setCapacity(measureUsedBytes(CLUSTER.getConfig().getNode(id)) * 10 / 7);
+            }
+            GroupView group = CLUSTER.readGroup(GROUP);
+            return group.isHealthy()
+                    && group.listStatuses().stream()
+                            .filter(status -> status.alerts().toString().contains("avoids the primary role"))
+                            .map(NodeStatus::id)
+                            .toList()
+                            .equals(fullNodes);
+        });
     }
 
     private static long measureUsedBytes(NodeConfig node) {

@@ -10,8 +10,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** A planned switchover of {@code group}. */
-public record PrimaryMove(String group, GroupMember source, GroupMember target) {
+/** A planned switchover of {@code group}. {@code alternatives} are tried in order if {@code target} is refused. */
+public record PrimaryMove(String group, GroupMember source, GroupMember target, List<GroupMember> alternatives) {
     private static final int MAX_CONCURRENT_MOVES = 16;
 
     /**
@@ -34,10 +34,26 @@ public record PrimaryMove(String group, GroupMember source, GroupMember target) 
 
     /** Refused if {@code source} is no longer the primary, so a move planned on an outdated view changes nothing. */
     public NodeApi.PromotionResult execute(AdminClient client, Duration timeout) {
+        Deadline deadline = Deadline.after(timeout);
+        GroupMember candidate = target;
+        for (GroupMember alternative : alternatives) {
+            try {
+                return requestSwitchover(client, candidate, deadline.getRemaining());
+            } catch (OperationException e) {
+                if (e.getKind() != OperationException.Kind.REFUSED || deadline.isExpired()) {
+                    throw e;
+                }
+                candidate = alternative;
+            }
+        }
+        return requestSwitchover(client, candidate, deadline.getRemaining());
+    }
+
+    private NodeApi.PromotionResult requestSwitchover(AdminClient client, GroupMember candidate, Duration timeout) {
         return client.call(
                 source.httpAddress(),
                 NodeApi.SWITCHOVER,
-                new NodeApi.SwitchoverRequest(source.id(), target.id(), timeout.toMillis()),
+                new NodeApi.SwitchoverRequest(source.id(), candidate.id(), timeout.toMillis()),
                 timeout);
     }
 }

@@ -9,7 +9,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Predicate;
 
 /** Plans switchovers from one view of the groups. */
@@ -43,21 +42,26 @@ public final class PrimaryPlacement {
         for (GroupView group : groups) {
             GroupMember source = primaries.get(group.name());
             if (source != null && selection.test(group)) {
-                selectTarget(group, source).ifPresent(target -> {
-                    primaries.put(group.name(), target);
-                    moves.add(new PrimaryMove(group.name(), source, target));
-                });
+                List<GroupMember> targets = listTargets(group, source);
+                if (!targets.isEmpty()) {
+                    primaries.put(group.name(), targets.getFirst());
+                    // Only the primary knows which targets it refuses, such as one that is low on disk space.
+                    List<GroupMember> alternatives = targets.subList(1, group.isPrimaryDrained() ? targets.size() : 1);
+                    moves.add(new PrimaryMove(group.name(), source, targets.getFirst(), alternatives));
+                }
             }
         }
         return moves;
     }
 
-    private Optional<GroupMember> selectTarget(GroupView group, GroupMember source) {
+    /** Returns the best target first. */
+    private List<GroupMember> listTargets(GroupView group, GroupMember source) {
         return group.listVoters().stream()
                 .filter(node -> node.isAvailable() && node.hasState(NodeStatus.State.STREAMING))
                 .map(NodeView::member)
                 .filter(target -> group.isPrimaryDrained() || improvesBalance(source, target))
-                .min(Comparator.comparingLong(this::countInZone).thenComparingLong(this::countOnHost));
+                .sorted(Comparator.comparingLong(this::countInZone).thenComparingLong(this::countOnHost))
+                .toList();
     }
 
     private boolean improvesBalance(GroupMember source, GroupMember target) {
