@@ -152,8 +152,8 @@ class FaultBenchIT {
 
     @Test
     void detectsReadsBeforeRestartedNodeHasCaughtUp() throws IOException {
-        SeededDefect defect = new SeededDefect(
-                "io.quorate.node.replica.ReadGate", "return hasAppliedBarrier && (", "return true || (");
+        SeededDefect defect =
+                new SeededDefect("io.quorate.node.replica.ReadGate", "return hasAppliedBarrier && (", "return (");
 
         assertDetected(defect, Fault.OLD_DISK_IN_MAJORITY, Promise.MONOTONIC_REPLICA_READS);
     }

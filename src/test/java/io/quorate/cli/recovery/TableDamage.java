@@ -1,7 +1,6 @@
 package io.quorate.cli.recovery;
 
 import static org.assertj.core.api.Assertions.assertThatCode;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.quorate.cluster.admin.NodeStatus;
 import io.quorate.node.DataDirectory;
@@ -104,11 +103,18 @@ record TableDamage(ClusterFixture cluster) {
 
     /** Repeats the statement, because the check can depose the primary meanwhile. */
     void dropTable(String tableName) {
-        ClusterFixture.waitUntil(
-                "the table is dropped",
-                () -> catchThrowable(() ->
-                                cluster.executeSql(RecoveryFixture.GROUP, "DROP TABLE IF EXISTS shop." + tableName))
-                        == null);
+        ClusterFixture.waitUntil("the table is dropped", () -> {
+            try {
+                cluster.executeSql(RecoveryFixture.GROUP, "DROP TABLE IF EXISTS shop." + tableName);
+                return true;
+            } catch (SQLException e) {
+                // A deposed primary refuses the statement, reports an unknown outcome or closes the connection.
+                if (e.getErrorCode() != 1290 && !String.valueOf(e.getSQLState()).startsWith("08")) {
+                    throw e;
+                }
+                return false;
+            }
+        });
     }
 
     private void stopAfterApply(String nodeId) {
