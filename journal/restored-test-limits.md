@@ -5,7 +5,7 @@
 | `BuildScaleTest` | Fewer than 60 leftover files, instead of 10 for each fault | 5 to 21 were left, from tasks that were open at a crash. They go with the build's directory. The longer timeout stays, for 13 times the rows. |
 | `ManyRewrittenTablesIT` | Exactly 98 column families, instead of at most 98 | Every node had 98. Reading the manifest of a running node is still retried. |
 | `RollingUpgradeIT` | Runs in every CI run, from both earlier releases | It expects the latest group version instead of 2. |
-| `FaultBenchIT` | The seeded defect of the read gate disables only the barrier, instead of both conditions | The checker detects it. |
+| `FaultBenchIT` | The seeded defect of the read gate disables only the barrier, instead of both conditions | The checker detects it. The faults with an old disk now last 4.5 s instead of 1.5 s, because the second condition hides a missing barrier for the first 3 s. |
 | `TableDamage` | `DROP TABLE` is repeated only after error 1290, 1180 or a lost connection, instead of any error | |
 | `BackupIT` | Also restores a backup of 6b45cd6 | |
 

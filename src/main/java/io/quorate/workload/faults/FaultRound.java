@@ -26,6 +26,10 @@ import java.util.stream.Stream;
  */
 final class FaultRound {
     private static final Duration MINORITY_DURATION = Duration.ofMillis(1500);
+
+    /** Exceeds the 3 s without a primary after which only its read barrier keeps a started replica from serving. */
+    private static final Duration PROMOTION_ATTEMPT_DURATION = Duration.ofMillis(4500);
+
     private static final Duration APPLY_DELAY = Duration.ofMillis(500);
 
     /** Some scenarios reach no cut-over during the fault. */
@@ -340,7 +344,7 @@ final class FaultRound {
                 "three nodes answer",
                 Polling.RECOVERY_TIMEOUT,
                 () -> admin.readGroup().hasReachableMajority());
-        Timing.sleep(MINORITY_DURATION);
+        Timing.sleep(PROMOTION_ATTEMPT_DURATION);
     }
 
     /** The three nodes that are left all lack acknowledged writes, so they must not promote one of themselves. */
