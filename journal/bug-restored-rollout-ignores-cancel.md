@@ -10,7 +10,11 @@ group has started. If the group is unavailable until after the `cancel`, the ado
 paused, and for a migration that started before the `cancel`. A direct start after a `cancel` is still obeyed. Marking every restored
 task as admitted was rejected, because `resume` would then start all groups at once.
 
+The same cause made `revert` omit a group that had completed since the backup. The tester also read that a coordinator reviewed its
+settled rollouts only once after a group's restore, even if that group did not answer; it now repeats the review.
+
 **Cost.** One request in each round for each paused, pending group.
 
 **Test.** `RolloutServiceTest.pausesAndCancelsGroupThatStartedAfterBackupOfRollout` and
-`cancelsUnavailableGroupThatStartedAfterBackupOfRollout` failed without the fix. `InMemoryRolloutStore` can restore a rollout.
+`cancelsUnavailableGroupThatStartedAfterBackupOfRollout` failed without the fix. `revertsGroupThatCompletedAfterBackupOfRollout` and
+`reportsReviewAsIncompleteUntilRestoredGroupAnswers` were written after it. `InMemoryRolloutStore` can restore a rollout, and `FakeGroups` can fail requests.

@@ -63,13 +63,12 @@ public final class RolloutMonitor {
         return listProblems(getOverview());
     }
 
-    /** Reviews the settled rollouts at the first call, and after each restore of a group. */
+    /** Reviews the settled rollouts at the first call, and after each restore of a group until that has answered. */
     synchronized void reviewAfterRestore() {
         Set<String> restoreIds = fleet.listGroups().stream()
                 .flatMap(group -> group.findPrimaryStatus().map(NodeStatus::getRestoreId).stream())
                 .collect(Collectors.toSet());
-        if (!restoreIds.equals(reviewedRestoreIds)) {
-            rollouts.reviewSettledRollouts();
+        if (!restoreIds.equals(reviewedRestoreIds) && rollouts.reviewSettledRollouts()) {
             reviewedRestoreIds = restoreIds;
         }
     }

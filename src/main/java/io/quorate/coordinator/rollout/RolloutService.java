@@ -70,8 +70,12 @@ public final class RolloutService {
         readAt = clock.instant();
     }
 
-    /** Compares the settled rollouts with the groups that were restored since, and finds those that release 0.1.0 left halted. */
-    public void reviewSettledRollouts() {
+    /**
+     * Compares the settled rollouts with the groups that were restored since, and finds those that release 0.1.0 left halted.
+     * Returns false if a restored group has not answered.
+     */
+    public boolean reviewSettledRollouts() {
+        boolean complete = true;
         Set<String> unsettledIds =
                 store.listUnsettledRollouts().stream().map(Rollout::getId).collect(Collectors.toSet());
         for (Rollout rollout : store.listNewestRollouts(MAX_LISTED_ROLLOUT_COUNT)) {
@@ -79,10 +83,11 @@ public final class RolloutService {
                 if (!rollout.isSettled()) {
                     store.compareAndSet(rollout.withTasks(rollout.tasks()));
                 } else if (driver.hasRestoredGroup(rollout)) {
-                    driver.verifyOutcomes(rollout, false);
+                    complete &= !driver.hasRestoredGroup(driver.verifyOutcomes(rollout, false));
                 }
             }
         }
+        return complete;
     }
 
     /** Returns the rollouts as of the last round or request, without I/O. */

@@ -24,6 +24,7 @@ import java.util.stream.Stream;
 /** Groups that implement the contract of {@link MigrationApi}, and whose migrations end when the test says so. */
 public final class FakeGroups implements GroupGateway {
     final Set<String> withoutMajority = ConcurrentHashMap.newKeySet();
+    final Set<String> failingRequests = ConcurrentHashMap.newKeySet();
     final Set<String> withUnreadyPrimary = ConcurrentHashMap.newKeySet();
     final Set<String> refusingStarts = ConcurrentHashMap.newKeySet();
 
@@ -45,7 +46,7 @@ public final class FakeGroups implements GroupGateway {
 
     @Override
     public synchronized <Q, R> R callPrimary(String group, Endpoint<Q, R> endpoint, Q request) {
-        if (!hasPrimary(group)) {
+        if (!hasPrimary(group) || failingRequests.contains(group)) {
             throw new OperationException(Kind.UNREACHABLE, "no primary");
         }
         if (request instanceof MigrationApi.Fence(String id, long revision)) {

@@ -523,6 +523,31 @@ class RolloutServiceTest {
     }
 
     @Test
+    void revertsGroupThatCompletedAfterBackupOfRollout() {
+        restoreToStateBeforeSecondGroup();
+        groups.finishBackfills("g2");
+        service.advanceRollouts();
+
+        applyControl(Action.REVERT);
+        finishAllRollouts();
+
+        assertThat(groups.listAttempts("g2")).containsExactly("m1#1", "m1-revert#1");
+    }
+
+    @Test
+    void reportsReviewAsIncompleteUntilRestoredGroupAnswers() {
+        startRollout(0, 5, false);
+        finishAllRollouts();
+        groups.configureView = view -> view.setEpoch(1_000_000);
+        groups.failingRequests.add("g2");
+        assertThat(service.reviewSettledRollouts()).isFalse();
+
+        groups.failingRequests.clear();
+
+        assertThat(service.reviewSettledRollouts()).isTrue();
+    }
+
+    @Test
     void keepsDirectStartThatFollowsCancellation() {
         startRollout(0, 1, false);
         applyControl(Action.CANCEL);
