@@ -26,3 +26,5 @@ and truncating them would destroy the snapshots and backups that link them. That
 
 **Tests.** `ExhaustedDiskIT.dropFreesSpaceAfterAnotherProgramHasFilledTheDisk` failed without the release of the file.
 `dropFreesSpaceOnADiskWithoutAFreeByte` shows the open case, and is expected to fail. Each test now has its own cluster.
+`FullDiskIT.refusesARemovalThatLeavesNoMajorityWithSpace` halved the capacity to suspend two replicas, and timed out beside this change, probably
+because they released over half of their files. It now sets a capacity below one log segment, with the same assertions.

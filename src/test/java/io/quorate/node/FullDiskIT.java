@@ -230,9 +230,8 @@ class FullDiskIT {
         List<String> replicas = CLUSTER.listReplicas(GROUP);
         try {
             for (String id : replicas.subList(0, 2)) {
-                INJECTORS
-                        .get(id)
-                        .setCapacity(measureUsedBytes(CLUSTER.getConfig().getNode(id)) / 2);
+                // Below one log segment, so the disk stays full although the node trims its log and releases space.
+                INJECTORS.get(id).setCapacity(ROW_BYTES);
             }
             waitUntil(
                     "two replicas are suspended",
