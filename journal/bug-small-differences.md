@@ -24,7 +24,7 @@ The first four change what a stored expression computes, so a migration that was
 results. A method added to `StoredExpressionTest` compares the two versions.
 
 `StatementDifferentialIT` gained a comparison of generated ids. A longer run that mixed explicit and generated ids in one statement
-differed in 6 of 400 seeds, in the ids that were skipped after a duplicate row. MySQL also commits before some errors in names and
-comments that Quorate's parser reports; committing there could precede a later syntax error, so that stays.
+differed in 6 of 400 seeds, in the ids that were skipped after a duplicate row. The commit before errors in names and comments was
+[fixed later](bug-invalid-ddl-name-keeps-transaction.md).
 
 The tests in the table failed without the fixes.
