@@ -76,7 +76,7 @@ final class CheckStep {
         Map<Long, CheckedIndex> indexes = CheckedIndex.listIndexes(catalog);
         openFindings = openFindings.removeFindings(finding -> Collections.disjoint(finding.nodes(), members));
         Queue<ScanPosition> positions = new ArrayDeque<>(request.positions());
-        positions.removeIf(position -> !indexes.containsKey(position.keyspaceId()));
+        boolean keyspaceSkipped = positions.removeIf(position -> !indexes.containsKey(position.keyspaceId()));
         Deadline deadline = null;
         while (!isInterrupted && !positions.isEmpty() && (deadline == null || !deadline.isExpired())) {
             ScanPosition position = positions.remove();
@@ -84,7 +84,7 @@ final class CheckStep {
                     .ifPresent(positions::add);
             deadline = Objects.requireNonNullElse(deadline, Deadline.after(DURATION));
         }
-        return new CheckApi.StepResult(logIndex, List.copyOf(positions), ranges);
+        return new CheckApi.StepResult(logIndex, List.copyOf(positions), ranges, keyspaceSkipped);
     }
 
     /** Returns the reason for each node to quarantine. An exempt node leaves the group without an agreeing majority. */

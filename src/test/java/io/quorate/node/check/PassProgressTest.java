@@ -17,7 +17,7 @@ class PassProgressTest {
         Finding finding =
                 new Finding(Finding.Kind.DIFFERS, List.of("n2", "n3", "n4"), 7, 3, "shop.items", "PRIMARY", 51);
         CheckApi.StepResult step = new CheckApi.StepResult(
-                51, List.of(), List.of(new CheckApi.RangeResult(1, members, Set.of("n1"), List.of(finding))));
+                51, List.of(), List.of(new CheckApi.RangeResult(1, members, Set.of("n1"), List.of(finding))), false);
 
         PassProgress progress = PassProgress.INITIAL
                 .startPass(new CheckApi.Plan(List.of(new ScanPosition(7, "", 0, Set.of()))), 50, members)

@@ -4,6 +4,7 @@ import io.quorate.cluster.admin.Empty;
 import io.quorate.cluster.admin.Endpoint;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The primary's endpoints for a consistency check. The caller holds the position, so a pass survives failovers. */
 public final class CheckApi {
@@ -36,8 +37,9 @@ public final class CheckApi {
      *
      * @param remaining the positions of the keyspaces that the step did not finish
      * @param ranges the ranges that were compared
+     * @param keyspaceSkipped whether a requested keyspace no longer exists; null from a release that does not tell
      */
-    public record StepResult(long logIndex, List<ScanPosition> remaining, List<RangeResult> ranges) {}
+    public record StepResult(long logIndex, List<ScanPosition> remaining, List<RangeResult> ranges, @Nullable Boolean keyspaceSkipped) {}
 
     /**
      * The comparison of one key range.

@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -67,15 +68,19 @@ public final class GroupCheck {
                 findings);
     }
 
-    private void scanPositions(List<ScanPosition> positions, boolean exhaustive) {
+    /** Returns whether no step can have skipped a keyspace. */
+    private boolean scanPositions(List<ScanPosition> positions, boolean exhaustive) {
+        boolean hasScannedAll = true;
         CheckPass pass = new CheckPass(positions);
         while (!pass.isFinished()) {
             CheckApi.StepResult step = runStep(new CheckApi.StepRequest(pass.listNextPositions(), exhaustive));
             logIndex = step.logIndex();
             step.ranges().forEach(this::recordRange);
             pass = pass.advancePositions(step.remaining());
+            hasScannedAll &= Objects.equals(step.keyspaceSkipped(), false);
             reportProgress(pass);
         }
+        return hasScannedAll;
     }
 
     /** Repeats a step for a while if it misses a node that is complete so far, as happens around a failover. */

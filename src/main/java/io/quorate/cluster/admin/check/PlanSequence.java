@@ -3,7 +3,7 @@ package io.quorate.cluster.admin.check;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
@@ -13,8 +13,11 @@ final class PlanSequence {
 
     private PlanSequence() {}
 
-    /** Gives each keyspace to {@code scanner} once. Returns false if rewrites may have kept a table from being compared. */
-    static boolean scanKeyspaces(Supplier<CheckApi.Plan> planner, Consumer<List<ScanPosition>> scanner) {
+    /**
+     * Gives each keyspace to {@code scanner} once, which returns whether it skipped none. Returns false if rewrites may
+     * have kept a table from being compared.
+     */
+    static boolean scanKeyspaces(Supplier<CheckApi.Plan> planner, Predicate<List<ScanPosition>> scanner) {
         Set<Long> plannedIds = new HashSet<>();
         List<ScanPosition> scannedPositions = List.of();
         for (int planNumber = 0; planNumber < MAX_PLAN_COUNT; planNumber++) {
@@ -26,10 +29,9 @@ final class PlanSequence {
             scannedPositions = positions.stream()
                     .filter(position -> plannedIds.add(position.keyspaceId()))
                     .toList();
-            if (scannedPositions.isEmpty()) {
+            if (scannedPositions.isEmpty() || (scanner.test(scannedPositions) && planNumber > 0)) {
                 return true;
             }
-            scanner.accept(scannedPositions);
         }
         return false;
     }

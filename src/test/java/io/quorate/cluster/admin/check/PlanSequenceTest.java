@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 class PlanSequenceTest {
     private final List<Long> scannedIds = new ArrayList<>();
     private long scanCount;
+    private boolean scansSkipNothing;
 
     @Test
     void comparesATableThatIsRewrittenDuringEachOfTwoScans() {
@@ -33,6 +34,15 @@ class PlanSequenceTest {
         assertThat(scanKeyspaces(LongStream::of)).isFalse();
     }
 
+    @Test
+    void endsOnceATableIsComparedBetweenTwoTruncations() {
+        scansSkipNothing = true;
+
+        assertThat(scanKeyspaces(LongStream::of)).isTrue();
+
+        assertThat(scannedIds).containsExactly(0L, 1L);
+    }
+
     /** {@code keyspaceIds} returns the keyspaces that exist after a number of scans. */
     private boolean scanKeyspaces(LongFunction<LongStream> keyspaceIds) {
         return PlanSequence.scanKeyspaces(
@@ -43,6 +53,7 @@ class PlanSequenceTest {
                 positions -> {
                     positions.forEach(position -> scannedIds.add(position.keyspaceId()));
                     scanCount++;
+                    return scansSkipNothing;
                 });
     }
 }
