@@ -235,7 +235,7 @@ class SecretProtectionIT {
         try {
             CommandResult result = CLUSTER.runCommand("credentials", "rotate-token", "--timeout=2m");
 
-            assertThat(result.assertExitCode(4).stderr()).contains("processes=[" + coordinator + "]");
+            assertThat(result.assertExitCode(1).stderr()).contains("processes=[" + coordinator + "]");
         } finally {
             CLUSTER.getProcess(coordinator).kill();
         }

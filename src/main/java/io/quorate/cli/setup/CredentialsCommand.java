@@ -121,8 +121,9 @@ public final class CredentialsCommand {
             } while (rotation.isInProgress());
             // These processes do not delay the steps, because a lost host must not keep the old token valid.
             if (ids.containsKey(TokenState.UNREACHABLE)) {
+                // Not OUTCOME_UNKNOWN, at which a script repeats the command and so rotates again.
                 throw new OperationException(
-                        OperationException.Kind.OUTCOME_UNKNOWN,
+                        OperationException.Kind.FAILED,
                         "the reachable processes accept only the new admin token, but processes=%s do not answer and may accept the old one: copy files=%s to their hosts"
                                 .formatted(ids.get(TokenState.UNREACHABLE), rotation.listTokenFiles()));
             }
