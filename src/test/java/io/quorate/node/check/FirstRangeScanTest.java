@@ -51,7 +51,8 @@ class FirstRangeScanTest {
                 0,
                 Stream.concat(positions.stream().skip(1), Stream.of(createPosition(keyspaceId, "10")))
                         .toList(),
-                List.of(), false);
+                List.of(),
+                false);
     }
 
     private static ScanPosition createPosition(long keyspaceId, String startKey) {

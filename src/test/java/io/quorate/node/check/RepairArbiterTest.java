@@ -97,8 +97,8 @@ class RepairArbiterTest {
                 .recordStep(new CheckApi.StepResult(
                         51,
                         List.of(),
-                        List.of(new CheckApi.RangeResult(
-                                1, MEMBERS, Set.of("n1", "n2", "n3", "n4"), List.of(finding))), false)));
+                        List.of(new CheckApi.RangeResult(1, MEMBERS, Set.of("n1", "n2", "n3", "n4"), List.of(finding))),
+                        false)));
 
         tryStartRepair("n5", 50);
 
@@ -127,7 +127,8 @@ class RepairArbiterTest {
                 .recordStep(new CheckApi.StepResult(
                         startIndex + 1,
                         remaining,
-                        List.of(new CheckApi.RangeResult(1, comparedNodes, comparedNodes, List.of())), false)));
+                        List.of(new CheckApi.RangeResult(1, comparedNodes, comparedNodes, List.of())),
+                        false)));
     }
 
     private boolean requestLeaseAt(String node, long nanos) {

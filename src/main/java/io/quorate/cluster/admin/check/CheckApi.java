@@ -39,7 +39,11 @@ public final class CheckApi {
      * @param ranges the ranges that were compared
      * @param keyspaceSkipped whether a requested keyspace no longer exists; null from a release that does not tell
      */
-    public record StepResult(long logIndex, List<ScanPosition> remaining, List<RangeResult> ranges, @Nullable Boolean keyspaceSkipped) {}
+    public record StepResult(
+            long logIndex,
+            List<ScanPosition> remaining,
+            List<RangeResult> ranges,
+            @Nullable Boolean keyspaceSkipped) {}
 
     /**
      * The comparison of one key range.
