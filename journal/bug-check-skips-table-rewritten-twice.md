@@ -7,6 +7,8 @@ uncompared, with the result `consistent`. A rewrite is faster than a check of al
 
 **Fix.** The command plans again for as long as a keyspace of its last plan has disappeared and there is a new one. After 100 plans the result is `incomplete`.
 
-**Cost.** A table that is truncated without pause makes the check `incomplete`, and a backup then needs `--allow-unconfirmed`.
+**Regression.** A model that tested this fix truncated a staging table 27 times a second, and 3 of 7 backups were refused: the command planned again although it had compared
+the table between two truncations. A step now reports whether it skipped a keyspace, and a scan that skipped none ends the check. A primary of an earlier release does not report it.
+`PlanSequenceTest.endsOnceATableIsComparedBetweenTwoTruncations` fails without that. `FirstRangeScanTest`, `RepairArbiterTest` and `PassProgressTest` only pass the new field.
 
 **Test.** `PlanSequenceTest`, of which two cases fail with a limit of two plans.
