@@ -11,3 +11,6 @@ with space, so inserts get 1021 for the whole maintenance.
 with space and would lose it. A group that has none can still be drained, to enlarge its disks.
 
 **Test.** `FullDiskIT.refusesADrainThatLeavesNoMajorityWithSpace` failed without the fix. `GroupViewBuilder` passes the new field.
+
+**Failed attempt.** Counting a node as full from 1.25 reserves, where it avoids the primary role, refused a drain beside a replica that could
+still take writes. The limit is now one reserve, and the test fills its replicas further below that.

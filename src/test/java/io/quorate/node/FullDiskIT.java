@@ -278,7 +278,7 @@ class FullDiskIT {
                 // The reserve is a third of the capacity, and a replica serves reads down to half of it.
                 INJECTORS
                         .get(id)
-                        .setCapacity(measureUsedBytes(CLUSTER.getConfig().getNode(id)) * 10 / 7);
+                        .setCapacity(measureUsedBytes(CLUSTER.getConfig().getNode(id)) * 4 / 3);
             }
             GroupView group = CLUSTER.readGroup(GROUP);
             return group.isHealthy()

@@ -78,7 +78,7 @@ public record NodeStatus(
     /**
      * The resources of the node and its host.
      *
-     * @param diskAlmostFull whether so little space is free that the node avoids the primary role; null on a node of an
+     * @param diskAlmostFull whether less than the reserve is free, so that the node allows no growth; null on a node of an
      *     earlier release
      * @param hostLoad null if the node cannot measure it
      */

@@ -58,10 +58,10 @@ public final class DiskMeter {
                 injectedRetentionBytes > 0 ? injectedRetentionBytes : configuredBytes);
     }
 
-    /** Returns whether the tables or the log have at most a quarter of a reserve left to grow. */
+    /** Returns whether the tables or the log have less than their reserve free. */
     public boolean isAlmostFull() {
         return Stream.of(tablesDirectory, logDirectory)
-                .anyMatch(directory -> measureSpace(directory).isBelow(FileSystemSpace.Threshold.BUILD_FILES));
+                .anyMatch(directory -> measureSpace(directory).isBelow(FileSystemSpace.Threshold.GROWTH));
     }
 
     private FileSystemSpace measureSpace(File directory) {
