@@ -9,7 +9,9 @@ succeeded, and the column ended as `SMALLINT`, although migrations of one table 
 
 **Fix.** `StatementEquivalence.isUndoneLater` plans the table's queue. If the statement would change the layout at the end of the
 queue, but not directly after its twin, it is queued. For a statement that changes the layout at each repetition, such as
-`ADD KEY (c)`, it checks whether the added indexes remain. Queuing behind every other migration was rejected: a repeated
+`ADD KEY (c)`, it compares the columns, indexes, constraints and table options separately, and checks whether the added ones remain
+unchanged. The first fix compared only index names there; a model that tested it lost a repeated `ADD UNIQUE (b)`, `ADD CHECK` and
+`MODIFY b BIGINT UNIQUE`. Queuing behind every other migration was rejected: a repeated
 `ADD COLUMN` would then fail with 1060, although it is promised to attach. Only the primary decides, so no format changes.
 
 **Test.** `AlterStatementIT.queuesTheTextOfAMigrationThatALaterOneUndoes` failed without the fix. `StatementEquivalenceTest` gained

@@ -10,10 +10,17 @@ import io.quorate.sql.ddl.AlterTable;
 import io.quorate.sql.ddl.DdlParser;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether a statement may attach to a migration. The same text can mean another change in another session. */
 final class StatementEquivalence {
+    private static final List<Function<TableDefinition, List<?>>> LAYOUT_COMPONENTS = List.of(
+            TableDefinition::columns,
+            StatementEquivalence::listIndexesWithoutKeyspaces,
+            TableDefinition::checks,
+            table -> List.of(table.collation(), table.comment()));
+
     private StatementEquivalence() {}
 
     /** {@code source} is the layout that {@code existing} changes, or null while an earlier migration may change that. */
@@ -56,13 +63,24 @@ final class StatementEquivalence {
         TableDefinition before = predictLayout(RowNumberColumn.removeFrom(source), queue.subList(0, index));
         TableDefinition after = predictLayout(before, repetition);
         TableDefinition last = predictLayout(after, queue.subList(index + 1, queue.size()));
-        if (predictLayout(after, repetition).equals(after)) {
-            return !predictLayout(last, repetition).equals(last);
+        TableDefinition repeatedAfter = predictLayout(after, repetition);
+        TableDefinition repeatedLast = predictLayout(last, repetition);
+        if (repeatedAfter.equals(after)) {
+            return !repeatedLast.equals(last);
         }
-        // Each repetition changes the layout, as one that adds an index without a name does.
-        return listIndexNames(after).stream()
-                .anyMatch(name -> !listIndexNames(before).contains(name)
-                        && !listIndexNames(last).contains(name));
+        // Each repetition changes some component of the layout, as one that adds an index without a name does.
+        return LAYOUT_COMPONENTS.stream().anyMatch(component -> {
+            List<?> afterElements = component.apply(after);
+            List<?> lastElements = component.apply(last);
+            if (component.apply(repeatedAfter).equals(afterElements)) {
+                return !component.apply(repeatedLast).equals(lastElements);
+            }
+            boolean losesElement = afterElements.stream()
+                    .anyMatch(element -> !component.apply(before).contains(element) && !lastElements.contains(element));
+            return losesElement
+                    || (component.apply(repeatedAfter).containsAll(afterElements)
+                            && !component.apply(repeatedLast).containsAll(lastElements));
+        });
     }
 
     /** Skips the changes that cannot be planned, because their migrations roll back. */
@@ -80,8 +98,10 @@ final class StatementEquivalence {
         return layout;
     }
 
-    private static List<String> listIndexNames(TableDefinition table) {
-        return table.indexes().stream().map(IndexDefinition::name).toList();
+    private static List<IndexDefinition> listIndexesWithoutKeyspaces(TableDefinition table) {
+        return table.indexes().stream()
+                .map(index -> index.withKeyspaceId(IndexDefinition.UNASSIGNED))
+                .toList();
     }
 
     private static AlterTable parseStatement(MigrationSpec spec) {

@@ -57,6 +57,18 @@ class StatementEquivalenceTest {
             ADD KEY (local)                              | DROP KEY local      | true
             ADD KEY (local)                              | ADD KEY (instant)   | false
             DROP PRIMARY KEY, ADD PRIMARY KEY (id, local) | ADD KEY (instant)   | false
+            ADD UNIQUE (local)                           | DROP KEY local, ADD KEY local (local) | true
+            ADD UNIQUE (local)                           | MODIFY id BIGINT    | false
+            ADD CHECK (id > 0)                           | DROP CHECK t_chk_1  | true
+            ADD CHECK (id > 0)                           | ALTER CHECK t_chk_1 NOT ENFORCED | true
+            ADD CHECK (id > 0)                           | ADD CHECK (id < 9)  | false
+            ADD CHECK (id > 0)                           | ADD c INT           | false
+            MODIFY id BIGINT UNIQUE                      | MODIFY id INT       | true
+            MODIFY id INT UNIQUE                         | MODIFY id BIGINT    | true
+            MODIFY id BIGINT UNIQUE                      | ADD c INT           | false
+            ADD KEY (local), COMMENT = "a"               | COMMENT = "b"       | true
+            DROP s, ADD s BIGINT                         | MODIFY s INT        | true
+            DROP s, ADD s BIGINT                         | ADD c INT           | false
             FORCE                                        | ADD KEY (instant)   | false
             """)
     void detectsLaterMigrationThatUndoesTheChange(String clauses, String laterClauses, boolean expected) {
