@@ -13,9 +13,7 @@ Processor time ignores pauses and other load, and a local failure of a build nee
 as the measure, because `LIKE` records its worst case, which would discard builds with ordinary patterns. The cost is two clock reads
 for each captured image of such a build.
 
-Many entries that each stayed below that limit could still saturate apply. The budget therefore also keeps a debt: the processor time beyond 250 µs and 50 ns a byte for
-each image, less the elapsed time between evaluations. At 1 s of debt the build is discarded in the same way. That needs expressions that take over half of the apply thread, so
-a migration whose writes leave it idle is unaffected, and so is a bulk load with ordinary expressions. A node that replays over 1 s of such costly rows loses its build too.
+Many entries that each stayed below that limit could still saturate apply. The primary now
+[slows their writers](bug-batch-update-rolls-back-check.md).
 
-`EvaluationBudgetTest` shows both, and failed without the fixes. Its `...OfManySmallEntries` was the expected failure; it now applies its entries in one task, because on a busy
-machine a thread handoff for each counts as idle time.
+`EvaluationBudgetTest` shows both, and failed without the fixes.

@@ -199,7 +199,12 @@ public final class Applier {
         }
     }
 
-    /** Returns a count that rises while a large entry is applied, before the applied index does. Thread-safe. */
+    /** For hooks: raises {@link #getPartCount} after slow work, so that a primary does not take apply for stalled. */
+    public void recordProgress() {
+        partCount.incrementAndGet();
+    }
+
+    /** Returns a count that rises while a large or costly entry is applied, before the applied index does. Thread-safe. */
     public long getPartCount() {
         return partCount.get();
     }

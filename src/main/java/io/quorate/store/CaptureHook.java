@@ -15,6 +15,11 @@ public interface CaptureHook {
     /** Adds the state that must become durable together with the applied index. Called last for every batch. */
     default void finishBatch(Batch batch) {}
 
+    /** Returns for how many nanoseconds a commit that is submitted now must not be answered. Thread-safe. */
+    default long reserveReplyDelay() {
+        return 0;
+    }
+
     /**
      * Returns the definition of a shadow table that holds exactly the rows captured so far, with no known conflict, or null.
      * Called after every batch; read views of that batch can then read the table in that layout too.

@@ -347,6 +347,11 @@ public final class Store implements AutoCloseable {
         return maintenance;
     }
 
+    /** Returns the {@link CaptureHook#reserveReplyDelay} of a table, or 0 if it has no hook. */
+    public long reserveReplyDelay(long tableId) {
+        return generation.tables().reserveReplyDelay(tableId);
+    }
+
     Generation getGeneration() {
         return generation;
     }

@@ -17,7 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +28,7 @@ final class Tables {
     private final Database database;
     private final AutoIncrementCounters counters;
     private final Map<Long, TableWriter> writers = new HashMap<>();
-    private final Map<Long, CaptureHook> hooks = new TreeMap<>();
+    private final Map<Long, CaptureHook> hooks = new ConcurrentSkipListMap<>();
     private Catalog catalog;
     private @Nullable StagedWrites stagedWrites;
     // The highest table or keyspace id assigned so far.
@@ -105,6 +105,12 @@ final class Tables {
 
     boolean hasCaptureHook(long tableId) {
         return hooks.containsKey(tableId);
+    }
+
+    /** Thread-safe. */
+    long reserveReplyDelay(long tableId) {
+        CaptureHook hook = hooks.get(tableId);
+        return hook == null ? 0 : hook.reserveReplyDelay();
     }
 
     void finishCaptures(Batch batch) {

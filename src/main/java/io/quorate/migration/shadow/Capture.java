@@ -76,7 +76,7 @@ final class Capture implements CaptureHook {
         stateKey = BuildState.getMetadataKey(layout.plan());
         digests = new DigestComparison(store, layout);
         recorder = new ChangeRecorder(layout, keyspaces, conflicts::addSuspect);
-        evaluationBudget = new EvaluationBudget(layout.plan());
+        evaluationBudget = new EvaluationBudget(layout.plan(), applier::recordProgress);
         oldEntries = new RowEntries(layout);
         newEntries = new RowEntries(layout);
         sourceReader = new BulkReader(store, keyspaces.source());
@@ -272,6 +272,11 @@ final class Capture implements CaptureHook {
                             .formatted(changeCount, sourceReader.getChangeCount())),
                     batch);
         }
+    }
+
+    @Override
+    public long reserveReplyDelay() {
+        return failure == null ? evaluationBudget.reserveReplyDelay() : 0;
     }
 
     @Override

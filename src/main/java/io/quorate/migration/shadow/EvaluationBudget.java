@@ -7,16 +7,20 @@ import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Limits the processor time that a build's generated columns and CHECK constraints take from apply, for one log entry
- * and for a series of them. Their own limit holds for each row, and an entry can have hundreds of thousands. Apply thread only.
+ * Limits the processor time that a build's generated columns and CHECK constraints take from apply. Their own limit
+ * holds for each row, and an entry can have hundreds of thousands. One entry that exceeds the budget fails the build; a
+ * series of costly entries slows the table's writers. Methods are for the apply thread unless they say otherwise.
  */
 final class EvaluationBudget {
     private static final long BASE_NANOS = Duration.ofSeconds(1).toNanos();
     private static final long NANOS_PER_IMAGE = 10_000;
     private static final long NANOS_PER_BYTE = 50;
 
-    /** A bulk load or a log replay keeps apply busy with any expression, so only this excess counts in a series. */
-    private static final long SUSTAINED_NANOS_PER_IMAGE = 250_000;
+    /** A bulk load keeps apply busy with any expression, so only images that take longer than this slow the writers. */
+    private static final long COSTLY_IMAGE_NANOS = 250_000;
+
+    private final WritePacer pacer = new WritePacer(System.nanoTime());
+    private final Runnable progressListener;
 
     /** Null if the build evaluates no expression. */
     private final @Nullable ThreadMXBean clock;
@@ -26,12 +30,9 @@ final class EvaluationBudget {
     private long usedNanos;
     private long startNanos;
 
-    /** The excess processor time, less the elapsed time between evaluations. It grows only while they occupy most of apply. */
-    private long debtNanos;
-
-    private long lastFinishNanos = System.nanoTime();
-
-    EvaluationBudget(ShadowPlan plan) {
+    /** Calls {@code progressListener} after each costly image. */
+    EvaluationBudget(ShadowPlan plan, Runnable progressListener) {
+        this.progressListener = progressListener;
         clock = RowExpressions.ofChange(plan.source(), plan.target()).isEmpty()
                 ? null
                 : ManagementFactory.getThreadMXBean();
@@ -45,32 +46,32 @@ final class EvaluationBudget {
             entryIndex = index;
             limitNanos = BASE_NANOS;
             usedNanos = 0;
+            pacer.startEntry();
         }
         limitNanos += NANOS_PER_IMAGE + NANOS_PER_BYTE * imageBytes;
-        debtNanos = Math.max(0, debtNanos - (System.nanoTime() - lastFinishNanos))
-                - SUSTAINED_NANOS_PER_IMAGE
-                - NANOS_PER_BYTE * imageBytes;
         startNanos = clock.getCurrentThreadCpuTime();
     }
 
-    /** Throws {@link IllegalStateException} if the entry or the series has exceeded its limit. */
+    /** Throws {@link IllegalStateException} if the entry has exceeded its limit. */
     void finishImage() {
         if (clock == null) {
             return;
         }
         long imageNanos = clock.getCurrentThreadCpuTime() - startNanos;
         usedNanos += imageNanos;
-        debtNanos += imageNanos;
-        lastFinishNanos = System.nanoTime();
+        if (imageNanos > COSTLY_IMAGE_NANOS) {
+            pacer.addCost(imageNanos);
+            progressListener.run();
+        }
         if (usedNanos > limitNanos) {
             throw new IllegalStateException(
                     "the new generated columns and CHECK constraints need too much processor time for one transaction: log_index=%d, limit=%d ms; use simpler expressions or smaller transactions"
                             .formatted(entryIndex, Duration.ofNanos(limitNanos).toMillis()));
         }
-        if (debtNanos > BASE_NANOS) {
-            throw new IllegalStateException(
-                    "the new generated columns and CHECK constraints need too much processor time for the table's write rate: log_index=%d; use simpler expressions or write fewer rows per second"
-                            .formatted(entryIndex));
-        }
+    }
+
+    /** See {@link WritePacer#reserveReplyDelay}. Thread-safe. */
+    long reserveReplyDelay() {
+        return clock == null ? 0 : pacer.reserveReplyDelay(System.nanoTime());
     }
 }

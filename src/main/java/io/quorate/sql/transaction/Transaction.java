@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -334,6 +335,7 @@ public final class Transaction {
             rollback();
             throw e;
         }
+        long replyDelayNanos = reserveReplyDelay();
         Commit commit = new Commit(executor);
         // The monitor keeps finishCommit from running before the release when a worker thread commits.
         synchronized (this) {
@@ -344,7 +346,22 @@ public final class Transaction {
             locks.releaseLocks(commit.pending);
         }
         closeSnapshot();
-        return commit.pending.acknowledged;
+        if (replyDelayNanos == 0) {
+            return commit.pending.acknowledged;
+        }
+        // Only the session waits: the entry, its locks and the transactions that depend on it do not.
+        CompletableFuture<Boolean> timer =
+                new CompletableFuture<Boolean>().completeOnTimeout(true, replyDelayNanos, TimeUnit.NANOSECONDS);
+        return commit.pending.acknowledged.thenCompose(_ -> timer.thenRunAsync(() -> {}, executor));
+    }
+
+    /** Returns the nanoseconds by which the builds of the transaction's tables slow this session. */
+    private long reserveReplyDelay() {
+        long delayNanos = 0;
+        for (TableWrites writes : tables) {
+            delayNanos = Math.max(delayNanos, manager.store.reserveReplyDelay(writes.writer.tableId));
+        }
+        return delayNanos;
     }
 
     /** Succeeds only if the locks of the transaction have held until now, because its client may have relied on them. */

@@ -12,6 +12,7 @@ import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.StoredExpression;
 import io.quorate.schema.TableDefinition;
 import io.quorate.store.Applier;
+import io.quorate.store.Store;
 import io.quorate.store.payload.WriteEntryBuilder;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -20,7 +21,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.concurrent.locks.LockSupport;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -53,25 +54,32 @@ class EvaluationBudgetTest {
     }
 
     @Test
-    void discardsBuildInsteadOfEvaluatingEveryRowOfManySmallEntries(@TempDir Path directory) {
+    void keepsBuildAndSlowsWritersAfterManySmallCostlyEntries(@TempDir Path directory) {
         try (BuildScenario scenario = createScenario(directory)) {
             waitForBuild(scenario);
+            Store store = scenario.node.getStore();
+            long tableId = scenario.node.getSource().id();
+            assertThat(reserveReplyDelays(store, tableId)).isZero();
+            long partCount = store.getApplier().getPartCount();
 
-            assertThat(applySmallEntries(scenario, false)).isFalse();
+            assertThat(applySmallEntries(scenario)).isTrue();
+
+            assertThat(store.getApplier().getPartCount()).isGreaterThan(partCount);
+            assertThat(reserveReplyDelays(store, tableId)).isPositive();
+            assertThat(reserveReplyDelays(store, tableId + 1)).isZero();
         }
     }
 
-    @Test
-    void keepsBuildWhileCostlyEntriesLeaveApplyIdleForHalfOfTheTime(@TempDir Path directory) {
-        try (BuildScenario scenario = createScenario(directory)) {
-            waitForBuild(scenario);
-
-            assertThat(applySmallEntries(scenario, true)).isTrue();
-        }
+    /** Returns the longest delay of a burst of commits. */
+    private static long reserveReplyDelays(Store store, long tableId) {
+        return LongStream.generate(() -> store.reserveReplyDelay(tableId))
+                .limit(1000)
+                .max()
+                .orElseThrow();
     }
 
     /** Applies one-row entries in one task, so that no thread handoff separates them. Returns whether the build is kept. */
-    private static boolean applySmallEntries(BuildScenario scenario, boolean idlesAfterEachEntry) {
+    private static boolean applySmallEntries(BuildScenario scenario) {
         TestNode node = scenario.node;
         Applier applier = node.getStore().getApplier();
         ThreadMXBean clock = ManagementFactory.getThreadMXBean();
@@ -80,15 +88,11 @@ class EvaluationBudgetTest {
                     for (int id = 0;
                             node.getBuilder().confirmReady() && clock.getCurrentThreadCpuTime() < endNanos;
                             id++) {
-                        long startNanos = clock.getCurrentThreadCpuTime();
                         WriteEntryBuilder entry = new WriteEntryBuilder();
                         entry.startTable(node.getSource().id(), node.getLayoutVersion(), 0);
                         entry.addRowChange(null, encodeRow(scenario, id));
                         applier.apply(applier.getCurrentIndex(), entry.build(null));
                         applier.writeBatch();
-                        if (idlesAfterEachEntry) {
-                            LockSupport.parkNanos(clock.getCurrentThreadCpuTime() - startNanos);
-                        }
                     }
                     return node.getBuilder().confirmReady();
                 })
