@@ -8,4 +8,4 @@ could mix states.
 A session whose locks are all `READ` locks of imported tables now also reads one snapshot, as under `READ LOCAL` on a replica. Making the import wait instead would
 let a trial query stall it, and keep snapshots open on the source. `FLUSH TABLES WITH READ LOCK` still does not stop an import.
 
-`ImportFailureIT.showsOneStateUnderReadLocks` shows it.
+`ImportFailureIT.showsOneStateUnderReadLocks` shows the fix, and `showsOneStateUnderGlobalReadLock` is the expected failure for the global lock, for which no fix was tried.

@@ -19,6 +19,7 @@ import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlQuoting;
 import io.quorate.testing.ClusterFixture;
 import io.quorate.testing.CommandResult;
+import io.quorate.testing.ExpectedFailure;
 import io.quorate.testing.MysqlServer;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -595,6 +596,24 @@ class ImportFailureIT {
             assertThat(queryLong(holder, query)).isEqualTo(3);
             executeSql(holder, "UNLOCK TABLES");
             assertThat(queryLong(holder, query)).isEqualTo(4);
+        }
+    }
+
+    @Test
+    void showsOneStateUnderGlobalReadLock() throws Exception {
+        startAndFollow();
+        try (Connection holder = CLUSTER.connectToPrimary("g1");
+                Connection other = CLUSTER.connectToPrimary("g1")) {
+            String query = "SELECT COUNT(*) FROM app.items";
+            executeSql(holder, "FLUSH TABLES WITH READ LOCK");
+            executeOn(SOURCE, "INSERT INTO app.items (id) VALUES (4)");
+            ClusterFixture.waitUntil("the row is imported", () -> queryLong(other, query) == 4);
+
+            long rowCount = queryLong(holder, query);
+            executeSql(holder, "UNLOCK TABLES");
+
+            ExpectedFailure.assertStillFails(
+                    "bug-import-ignores-read-locks", () -> assertThat(rowCount).isEqualTo(3));
         }
     }
 

@@ -62,6 +62,11 @@ public final class CutOverDecider {
     private OptionalLong primaryFarBehindNanos = OptionalLong.empty();
     private OptionalLong primaryDelayedNanos = OptionalLong.empty();
     private OptionalLong primaryBusyNanos = OptionalLong.empty();
+    private OptionalLong lastMajorityFailureNanos = OptionalLong.empty();
+
+    /** A sum, because a build with a persistent I/O error leaves the phase FAILED at each repetition. */
+    private Duration majorityFailureTime = Duration.ZERO;
+
     private final List<String> switchoverTargets = new ArrayList<>();
     private Duration inheritedTime = Duration.ZERO;
     private @Nullable Round round;
@@ -139,18 +144,25 @@ public final class CutOverDecider {
 
     /**
      * Returns null unless builds have failed and the other reporting voters are no majority. The wait for a silent
-     * voter is proportional to the work that a rollback discards.
+     * voter, or for the end of an I/O error, is proportional to the work that a rollback discards.
      */
     private @Nullable Decision decideForFailedBuilds(
             List<VoterState> voters, Controls controls, Duration elapsedTime, long nowNanos) {
         List<VoterState> failed = voters.stream().filter(VoterState::isFailed).toList();
         List<String> silent = listNodes(voters, voter -> voter.report() == null);
+        boolean hasMajorityFailed = !failed.isEmpty() && !isMajority(voters.size() - failed.size(), voters);
+        if (hasMajorityFailed) {
+            majorityFailureTime = majorityFailureTime.plusNanos(nowNanos - lastMajorityFailureNanos.orElse(nowNanos));
+        }
+        lastMajorityFailureNanos = hasMajorityFailed ? OptionalLong.of(nowNanos) : OptionalLong.empty();
         if (failed.isEmpty() || isMajority(voters.size() - failed.size() - silent.size(), voters)) {
             silentVoterRequiredNanos = OptionalLong.empty();
             return null;
         }
-        if (!isMajority(voters.size() - failed.size(), voters)) {
-            return new Decision.Rollback(ErrorCode.STORAGE_ERROR, describeFailures(failed));
+        if (hasMajorityFailed) {
+            return majorityFailureTime.compareTo(elapsedTime.dividedBy(GRACE_PERIOD_DIVISOR)) >= 0
+                    ? new Decision.Rollback(ErrorCode.STORAGE_ERROR, describeFailures(failed))
+                    : new Decision.Wait(describeFailures(failed) + "; the migration rolls back unless they recover");
         }
         long startNanos = controls.allowsCutOver() ? silentVoterRequiredNanos.orElse(nowNanos) : nowNanos;
         silentVoterRequiredNanos = OptionalLong.of(startNanos);

@@ -210,6 +210,22 @@ class CutOverDeciderTest {
         assertThat(decideAfter(0)).isInstanceOf(Decision.Rollback.class);
     }
 
+    @Test
+    void waitsForFailedBuildsOfAMajorityInProportionToTheElapsedTime() {
+        List<String> majority = List.of("n1", "n2", "n3");
+        majority.forEach(node -> report(node, Phase.FAILED, null, 0, Duration.ZERO));
+        assertThat(decideAfter(7_200_000)).isInstanceOf(Decision.Wait.class);
+        assertThat(decideAfter(300_000)).isInstanceOf(Decision.Wait.class);
+
+        // A build that repeats its failed task does not restart the timeout.
+        report("n3", Phase.MERGE, null, 0, Duration.ZERO);
+        assertThat(decideAfter(1000)).isInstanceOf(Decision.Wait.class);
+        report("n3", Phase.FAILED, null, 0, Duration.ZERO);
+        assertThat(decideAfter(1000)).isInstanceOf(Decision.Wait.class);
+
+        assertThat(decideAfter(100_000)).isInstanceOf(Decision.Rollback.class);
+    }
+
     @ParameterizedTest
     @CsvSource({
         "0,4999,false,false",
