@@ -21,6 +21,7 @@ after a first burst that delayed one by 2 s.
 **Remaining limit.** A single transaction whose rows need over 1 s for the expressions still makes each node start its build again, as
 [expressions.md](../docs/expressions.md#migrations) says. One `UPDATE` of 1,000 of those rows does so, and repeating it rolled the migration back.
 A later reply cannot shorten one entry, and without that limit one entry can stop the writes of the group for minutes.
+`EvaluationBudgetTest.discardsBuildInsteadOfEvaluatingEveryRowOfCostlyEntry` marks the discard as an expected failure.
 
 **Tests.** `EvaluationBudgetTest.keepsBuildAndSlowsWritersAfterManySmallCostlyEntries` replaces the two tests of the removed rule.
 `ReplyDelayTest` fails without the delay, and `WritePacerTest` checks the schedule.

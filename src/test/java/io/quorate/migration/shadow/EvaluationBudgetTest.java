@@ -14,6 +14,7 @@ import io.quorate.schema.TableDefinition;
 import io.quorate.store.Applier;
 import io.quorate.store.Store;
 import io.quorate.store.payload.WriteEntryBuilder;
+import io.quorate.testing.ExpectedFailure;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.nio.file.Path;
@@ -49,7 +50,11 @@ class EvaluationBudgetTest {
             assertThat(node.confirmReady()).isTrue();
 
             insertRows(scenario, 10, 5000);
-            assertThat(node.confirmReady()).isFalse();
+            boolean isBuildKept = node.confirmReady();
+            // The discard keeps apply responsive, but a build should survive every transaction.
+            ExpectedFailure.assertStillFails(
+                    "bug-batch-update-rolls-back-check",
+                    () -> assertThat(isBuildKept).isTrue());
         }
     }
 
