@@ -41,7 +41,7 @@ such as a division by zero or a zero date. Quorate reports the cause, 1364.
 ## `sql_safe_updates`
 
 MySQL's verdict follows its optimizer and not the predicate's meaning: it refuses `id < 1.5 OR id >= 2` and accepts `id <= 1 OR id >= 2`. Quorate accepts both. It also accepts
-`id BETWEEN 1.5 AND 1.5`, which no row matches; the test bounds such cases at 0.2%. It refused 3.7% of 10,000 random predicates that MySQL accepts. Most of those can match
+`a BETWEEN 1.5 AND 1.5` for an `INT`, which no row matches; the test tolerates only that range, in 0.2% of statements. It refused 3.7% of 10,000 random predicates that MySQL accepts. Most of those can match
 no row, such as `a < a` and `b > 99999999999`. A refusal changes nothing.
 
 ## Not examined

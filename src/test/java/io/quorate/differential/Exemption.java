@@ -14,7 +14,7 @@ enum Exemption {
     UNCHECKED_PARAMETER(0.0003),
     /** The driver cannot read MySQL's binary result, so the statement was compared as text. */
     UNREADABLE_BINARY_RESULT(0.001),
-    /** MySQL counted an upsert's update of a row with a NULL as a change, because its row buffer had stale bytes. */
+    /** MySQL counted an upsert's update of a column from NULL to NULL as a change, because its row buffer had stale bytes. */
     UNCHANGED_ROW_COUNTED(0.001),
     /** Both servers rejected an ALTER TABLE for a row that does not fit, but with different codes. */
     OTHER_ROW_ERROR(0.002),

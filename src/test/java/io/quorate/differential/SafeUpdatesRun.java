@@ -12,7 +12,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.regex.Pattern;
 
-/** Runs random predicates under {@code sql_safe_updates}. Quorate must refuse each one that MySQL refuses, unless no row matches it. */
+/** Runs random predicates under {@code sql_safe_updates}. Quorate must refuse each one that MySQL refuses, except for one empty range. */
 final class SafeUpdatesRun {
     private static final int STATEMENTS_PER_SEED = 50;
     private static final int REFUSAL_CODE = ErrorCode.UPDATE_WITHOUT_KEY.getNumber();
@@ -20,8 +20,10 @@ final class SafeUpdatesRun {
     /** MySQL proves more predicates false, or deduces a key's value from them, and then accepts them. */
     private static final double MAX_ADDITIONAL_REFUSAL_FRACTION = 0.05;
 
-    /** Quorate proves a few more predicates false, such as {@code id BETWEEN 1.5 AND 1.5}. */
+    /** Only Quorate proves {@link #EMPTY_RANGE} false for an integer column other than the primary key. */
     private static final double MAX_ADDITIONAL_ACCEPTANCE_FRACTION = 0.002;
+
+    private static final String EMPTY_RANGE = "BETWEEN 1.5 AND 1.5";
 
     private static final Pattern OPERAND = Pattern.compile("\\{(.)}");
     private static final Map<String, String> TEMPLATES = Map.of(
@@ -76,7 +78,9 @@ final class SafeUpdatesRun {
             statementCount++;
             if (!expected.matches(actual) && actual.hasErrorCode(REFUSAL_CODE)) {
                 additionalRefusalCount++;
-            } else if (expected.hasErrorCode(REFUSAL_CODE) && actual.equals(new Outcome.Update(0))) {
+            } else if (expected.hasErrorCode(REFUSAL_CODE)
+                    && actual.equals(new Outcome.Update(0))
+                    && sql.contains(EMPTY_RANGE)) {
                 additionalAcceptanceCount++;
             } else if (!expected.matches(actual)) {
                 unsafeStatements.add("%s: mysql=%s quorate=%s".formatted(sql, expected, actual));

@@ -3,12 +3,15 @@ package io.quorate.differential;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.schema.ErrorCode;
+import io.quorate.testing.SqlAssertions;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +30,9 @@ final class ServerPair {
 
     /** The errors that MySQL gives for some parameters but not for equal literals. Quorate treats both alike. */
     private static final Set<Integer> PARAMETER_ERRORS = Set.of(1264, 1267, 1364, 3854, 3988);
+
+    private static final Pattern UPSERT =
+            Pattern.compile("(?s)INSERT INTO t \\(.* ON DUPLICATE KEY UPDATE (\\w+) = .*");
 
     /** The errors for a negative number in a BIGINT UNSIGNED, and for a binary string in a text or JSON column. */
     private static final Set<Integer> LITERAL_ERRORS = Set.of(1264, 1366, 3144);
@@ -215,11 +221,25 @@ final class ServerPair {
         return sql.matches("(?is)(ALTER TABLE|CREATE (UNIQUE )?INDEX|DROP INDEX) .*");
     }
 
-    private static @Nullable Exemption findExemption(String sql, Outcome expected, Outcome actual) {
-        if (sql.matches("(?s)INSERT INTO t \\(.* ON DUPLICATE KEY UPDATE .*")
-                && expected instanceof Outcome.Update(long expectedCount)
+    private boolean isUpsertOfNullableColumn(String sql) {
+        Matcher upsert = UPSERT.matcher(sql);
+        if (!upsert.matches()) {
+            return false;
+        }
+        String query = "SELECT COUNT(*) FROM information_schema.COLUMNS WHERE TABLE_SCHEMA = DATABASE()"
+                + " AND TABLE_NAME = 't' AND IS_NULLABLE = 'YES' AND COLUMN_NAME = '%s'".formatted(upsert.group(1));
+        try {
+            return SqlAssertions.queryLong(mysql, query) == 1;
+        } catch (SQLException e) {
+            throw new AssertionError("cannot read the nullability of column=" + upsert.group(1), e);
+        }
+    }
+
+    private @Nullable Exemption findExemption(String sql, Outcome expected, Outcome actual) {
+        if (expected instanceof Outcome.Update(long expectedCount)
                 && actual instanceof Outcome.Update(long actualCount)
-                && expectedCount > actualCount) {
+                && expectedCount > actualCount
+                && isUpsertOfNullableColumn(sql)) {
             // The caller compares the whole table next.
             return Exemption.UNCHANGED_ROW_COUNTED;
         }
