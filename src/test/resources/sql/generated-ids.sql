@@ -168,3 +168,9 @@ INSERT INTO last_ids VALUES (127, 2), (NULL, 3) ON DUPLICATE KEY UPDATE n = VALU
 --> ok 3
 SELECT * FROM last_ids
 --> (127|3) [INT, INT]
+TRUNCATE last_ids
+--> ok 0
+INSERT INTO last_ids VALUES (123, 1)
+--> ok 1
+INSERT INTO last_ids VALUES (NULL, 2), (127, 4), (NULL, 2) ON DUPLICATE KEY UPDATE id = id
+--> error 1467
