@@ -61,3 +61,39 @@ Each ran on 85531bad with and without its control, and so did an adapted copy. E
 | schema-subquery-skips-read-checks | A node that serves no reads refuses the login with 1290, in the control too. | A restarted replica gives the new layout or refuses the login. On connections that were already open, a deposed primary answers both forms with 1290. The copy fails on 6b45cd6. |
 | attach-ignores-time-zone | The statement gets error 3572, which the script does not catch. Its control passes. | Both statements get 3572. After a cancellation they give the right time and database. |
 | two-routers-share-connection-ids | It opens connections until both routers issue the same offset in their ranges, which now start at random. It was stopped after 500 connections, in the control too. | The ranges differ, and of 100 connections `KILL` ends only its target on each router. [A rare duplicate](bug-routers-share-connection-ids.md) remains possible. |
+
+# Second review, from 85531bad
+
+Another model that wrote none of the fixes read every changed test line and the manual's changes up to 122e2ef2.
+
+| Class | Result |
+|---|---|
+| `ServerPair`, `Exemption` | **Weaker, tightened.** `UNCHANGED_ROW_COUNTED` covered every upsert, although those of a `NOT NULL` column had been exact. It now needs a nullable column. MySQL 8.4 does count an update from NULL to NULL if the column has another default. |
+| `SafeUpdatesRun` | **Weaker, tightened.** It tolerated any acceptance that matched none of three rows, and now only `BETWEEN 1.5 AND 1.5`, which was not generated before. MySQL refuses that on a secondary key. It accepts it on the primary key, which the manual had as its example. |
+| `MysqlDifferenceTest` | **One case dropped, restored** in `generated-ids.sql`: the upsert after id 123. Another now asserts error 1869 instead of MySQL's answer, which does apply a row to an unrelated one. The latin1 cases moved to `StatementDifferentialIT`. The rest assert the same values. |
+| `ImportFailureIT` | Intended. A part of a transaction still fails the test, but it expects error 1205 or 1213 where the expected failure asserted the earlier state. The `FLOAT` test is stricter. |
+| `CutOverTest`, `ReplayLimitTest` | Intended, with narrower conditions than the expected failures: the numbering ends after a stall timeout, and a request is stopped only if it was computing. `RowNumberingIT` and `FatalRequestIT` test both with the real settings. |
+| `WriteHoldTest`, `StatementEffectTest` | As strict: the same values and limits. |
+| `EvaluationBudgetTest` | Intended. Many small entries must now keep the build and delay replies, instead of discarding it; no assertion bounds their share of apply time. The discard after one costly entry is now an expected failure of the opposite assertion. |
+| `ConversionVersionTest` | As strict. Its expected failure is a plain test in `DroppedKeyValuesTest`, on a plan from the real planner. |
+| `TransactionTest` | Intended, as strict. MySQL keeps the isolation level across `BEGIN`. |
+| `FaultRound`, `FaultBenchIT`, `TableDamage` | Stricter: a longer fault, a smaller seeded defect, and retries after fewer errors. |
+| `DataStatementGenerator`, `ExpressionGenerator`, `DifferentialRun` | More forms. MySQL now gets a prepared `INSERT IGNORE` as text, and Quorate still gets parameters. |
+| `NodeUsage` | Intended. The benchmark's disk figures omit the new space reserve, of up to 256 MiB. |
+| `GroupCheckIT`, `RecoveryFixture`, `DiskFaultIT`, `DiskFaultInjector`, `ShadowBuilderTest`, `StatementScannerTest`, `RollingUpgradeIT`, `ExhaustedDiskIT`, `TableFilesTest` | As strict, with more cases. |
+| `DecoderFuzzTest`, `RelaySessionTest`, `LoginCollationTest`, `RepairArbiterTest`, `MigrationStartTest`, `SnapshotBuildIT`, `CommitRepliesTest`, `GroupViewBuilder`, `FakeGroups`, `ClusterFixture`, `TestGroups` | Mechanical, or additions. Every other class has only additions. |
+
+The new tests were read for races, and none was found. Those with sleeps or time limits in `WriteHoldTest`, `EvaluationBudgetTest`, `CutOverTest`, `RelaySessionTest`, `TableLockTest`
+and `ShadowBuilderTest` passed three times with four JVMs on two cores.
+With 200 seeds instead of 20, `SafeUpdatesRun` fails on the [known](differential-tolerances.md) `id < 1.5 OR id >= 2`.
+
+## Promises that became weaker
+
+- **`group repair`:** a node that is not yet compared serves until a majority is compared, and nodes over 2 s behind count as absent. The promise was that only nodes that agree with the chosen one serve.
+- **Cut-over:** a second attempt may hold writes for 500 ms and twice the commit latency, which exceeds the former 1 s if commits take over 250 ms. Later attempts no longer double.
+- **Rollback:** a migration whose builds have failed on a majority now waits 5% of its elapsed time.
+- **Backup:** a copy is kept, with a warning, if the new second check is incomplete.
+- **Stated for the first time:** a hold of 5 s instead of 2 s for an imported table without a key; differences from MySQL in unsigned user variables, long decimal products, `BigInteger` parameters, invalid dates and
+  `sql_safe_updates`; the witness directory of a node that is started by hand.
+- **New refusals and aborts:** 1213 or a closed connection for a transaction that blocks a numbering; 1205 or 1213 in an unfinished import; 1412 after `SHOW CREATE TABLE`; 1235 for invalid UTF-8 in a text
+  function; 1317 after two lost nodes instead of three; `drain` and membership changes beside full nodes; replies delayed by up to 10 s during a build with costly expressions.
