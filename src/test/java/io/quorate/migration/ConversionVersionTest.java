@@ -90,16 +90,30 @@ class ConversionVersionTest {
 
     @Test
     void rejectsARowThatWasNumberedByAnExhaustedCounter() {
-        TableDefinition source = RowNumberColumn.addTo(createTable("code INT PRIMARY KEY"), "m1");
-        TableDefinition target = planChange(
-                        RowNumberColumn.removeFrom(source), "ADD id BIGINT UNSIGNED AUTO_INCREMENT UNIQUE")
-                .target();
-        MigrationPlan plan = new MigrationPlan(1, source, RowNumberColumn.linkAutoIncrementColumn(source, target), 0);
+        MigrationPlan plan = planNumberedColumn();
 
         assertThatThrownBy(() -> convertRow(plan, ConversionVersion.V3, 1L, RowNumberColumn.EXHAUSTED_VALUE))
                 .isInstanceOfSatisfying(
                         SqlException.class,
                         error -> assertThat(error.getCode()).isEqualTo(ErrorCode.AUTO_INCREMENT_EXHAUSTED));
+    }
+
+    @Test
+    void rejectsARowThatWasStoredWithoutItsNumber() {
+        MigrationPlan plan = planNumberedColumn();
+
+        assertThatThrownBy(() -> convertRow(plan, ConversionVersion.V3, 1L, null))
+                .hasMessage("Row size too large: the row has no space for its value of column 'id'")
+                .isInstanceOfSatisfying(
+                        SqlException.class, error -> assertThat(error.getCode()).isEqualTo(ErrorCode.ROW_TOO_LARGE));
+    }
+
+    private static MigrationPlan planNumberedColumn() {
+        TableDefinition source = RowNumberColumn.addTo(createTable("code INT PRIMARY KEY"), "m1");
+        TableDefinition target = planChange(
+                        RowNumberColumn.removeFrom(source), "ADD id BIGINT UNSIGNED AUTO_INCREMENT UNIQUE")
+                .target();
+        return new MigrationPlan(1, source, RowNumberColumn.linkAutoIncrementColumn(source, target), 0);
     }
 
     private static Object[] convertRow(MigrationPlan plan, ConversionVersion version, Object... values) {

@@ -7,6 +7,7 @@ import io.quorate.migration.shadow.ShadowLayout.Part;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.codec.IndexKeyEncoder;
 import io.quorate.schema.codec.KeyCodec;
+import io.quorate.schema.codec.RowDescriptions;
 import io.quorate.store.Cursor;
 import io.quorate.store.ReadView;
 import java.util.ArrayList;
@@ -91,7 +92,7 @@ final class SuspectChecker {
             return Conflict.forDuplicate(
                     layout.plan(),
                     part,
-                    Conflict.describeRow(layout.plan().target(), shadowRow),
+                    RowDescriptions.describeRow(layout.plan().target(), shadowRow),
                     encoder.describeKey(part.indexNumber()));
         }
         String row = Conflict.describeSourceRow(layout.plan(), convertSourceRow(rowKey, view));

@@ -194,7 +194,13 @@ public final class RowConverter {
         convertValue(convert, output);
         byte[] field = output.array();
         if (field[offset] == Fields.NULL || (Fields.isLong(field, offset) && Fields.readLong(field, offset) == 0)) {
-            throw ColumnConversion.createNumberingError(convert.target);
+            // A client's write omits the hidden number only if the row has no space for it.
+            throw convert.source.isHidden()
+                    ? new SqlException(
+                            ErrorCode.ROW_TOO_LARGE,
+                            "Row size too large: the row has no space for its value of column '%s'"
+                                    .formatted(convert.target.name()))
+                    : ColumnConversion.createNumberingError(convert.target);
         }
         if (version.isAtLeast(ConversionVersion.V3)
                 && convert.source.isHidden()

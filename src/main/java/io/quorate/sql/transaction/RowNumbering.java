@@ -1,7 +1,10 @@
 package io.quorate.sql.transaction;
 
+import io.quorate.schema.ErrorCode;
+import io.quorate.schema.SqlException;
 import io.quorate.schema.TableDefinition;
 import io.quorate.schema.codec.KeyCodec;
+import io.quorate.schema.codec.RowDescriptions;
 import io.quorate.sql.TableHold;
 import io.quorate.sql.runtime.ExecutionControl;
 import io.quorate.sql.runtime.Suspension;
@@ -184,7 +187,7 @@ public final class RowNumbering {
                 if (row == null) {
                     skippedKeys.add(key);
                 } else {
-                    writes.writeRow(row, row.getValues(), false);
+                    numberRow(writes, row);
                 }
             }
             return transaction.commit(null, requester, executor).thenApply(_ -> {
@@ -197,6 +200,18 @@ public final class RowNumbering {
         } catch (RuntimeException e) {
             transaction.rollback();
             throw e;
+        }
+    }
+
+    private void numberRow(TableWrites writes, LockedRow row) {
+        try {
+            writes.writeRow(row, row.getValues(), false);
+        } catch (SqlException e) {
+            if (e.getCode() != ErrorCode.ROW_TOO_LARGE) {
+                throw e;
+            }
+            String key = RowDescriptions.describeRow(table.getDefinition(), row.getImage());
+            throw new SqlException(e.getCode(), e.getMessage() + " (row with primary key " + key + ")");
         }
     }
 

@@ -116,6 +116,7 @@ class MigrationStartTest {
             assertThat(numbering.findPermanentError())
                     .extracting(SqlException::getCode)
                     .isEqualTo(ErrorCode.ROW_TOO_LARGE);
+            assertThat(numbering.findPermanentError()).hasMessageEndingWith("(row with primary key 1)");
         }
     }
 }
