@@ -126,11 +126,34 @@ class MysqlDifferenceTest extends EngineTestBase {
         assertThat(first.execute("INSERT IGNORE INTO u VALUES (NULL)")).isEqualTo("error 1264");
     }
 
-    @Test
-    void keepsUnsignedTypeOfUserVariable() {
-        first.executeAll("SET @u = CAST(1 AS UNSIGNED)");
+    @ParameterizedTest
+    @ValueSource(strings = {"SET @u = CAST(1 AS UNSIGNED)", "DO @u := 1 | 0"})
+    void keepsUnsignedTypeOfUserVariable(String assignment) {
+        first.executeAll(assignment);
 
-        assertStillDiffers("bug-user-variable-loses-unsigned", "SELECT @u - 2", "error 1690");
+        assertThat(first.execute("SELECT @u - 2")).isEqualTo("error 1690");
+        assertThat(first.execute("SELECT @u, @u + 1, -@u, n FROM t WHERE id = @u"))
+                .isEqualTo(first.execute("SELECT 1, 2, -1, n FROM t WHERE id = 1"));
+        assertThat(first.execute("SELECT -@u - 9223372036854775807 - 5")).isEqualTo("error 1690");
+        assertThat(moveFirstSession().execute("SELECT @u - 2")).isEqualTo("error 1690");
+    }
+
+    @Test
+    void readsUserVariableWithItsSignednessAtStartOfStatement() {
+        first.executeAll("SET @s = 1");
+        assertThat(first.execute("SELECT @s - 2")).isEqualTo("-1");
+
+        assertThat(first.execute("SELECT @s := CAST(1 AS UNSIGNED), @s - 2")).isEqualTo("1|-1");
+        assertThat(first.execute("SELECT @s - 2")).isEqualTo("error 1690");
+        assertThat(first.execute("SELECT @s := -1, @s")).isEqualTo("-1|18446744073709551615");
+        assertThat(first.execute("SELECT @s - 2")).isEqualTo("-3");
+    }
+
+    /** Returns a session with the state of {@code first}, as a router restores it. */
+    private TestSession moveFirstSession() {
+        byte[] state = first.callSession(Session::exportState);
+        second.updateSession(session -> session.importState(state));
+        return second;
     }
 
     private void assertStillDiffers(String bugName, String statement, String expectedReply) {

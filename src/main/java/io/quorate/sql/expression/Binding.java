@@ -4,9 +4,11 @@ import io.quorate.schema.Collation;
 import io.quorate.schema.ColumnType;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.value.Binary;
+import io.quorate.schema.value.Numbers;
 import io.quorate.schema.value.Text;
 import io.quorate.sql.runtime.MemoryAccount;
 import io.quorate.sql.syntax.Node;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
@@ -125,18 +127,25 @@ public final class Binding {
         Expression variable = collation == null
                 ? bindInput(Coercibility.COERCIBLE, source)
                 : bindInput(Coercibility.IMPLICIT, collation, source);
-        if (!mayBeAssigned) {
+        Class<?> valueClass = getValueClass(source.apply(context));
+        if (!mayBeAssigned && valueClass != BigInteger.class) {
             return variable;
         }
-        Class<?> valueClass = getValueClass(source.apply(context));
-        return markVolatile(variable.mapValue(variable.type(), (value, _) -> {
-                    if (value.getClass() != valueClass) {
-                        throw SqlException.unsupported(
-                                "changing the type of a user variable in the statement that reads it");
-                    }
-                    return value;
-                })
-                .withCoercibility(variable.coercibility()));
+        Expression converted = variable.mapValue(variable.type(), (value, _) -> convertVariableValue(value, valueClass))
+                .withCoercibility(variable.coercibility());
+        return mayBeAssigned ? markVolatile(converted) : converted;
+    }
+
+    /** As in MySQL, an integer has the signedness of {@code boundClass}; see {@link Conversions#encodeSignedness}. */
+    private static Object convertVariableValue(Object value, Class<?> boundClass) {
+        if (boundClass == BigInteger.class && (value instanceof Long || value instanceof BigInteger)) {
+            return Numbers.fromUnsigned(((Number) value).longValue());
+        }
+        Object narrowed = value instanceof BigInteger integer ? Numbers.narrowInteger(integer) : value;
+        if (getValueClass(narrowed) != boundClass) {
+            throw SqlException.unsupported("changing the type of a user variable in the statement that reads it");
+        }
+        return narrowed;
     }
 
     public static Expression createConstant(

@@ -423,6 +423,11 @@ public final class Conversions {
         return toStringOf(operand, operand.getKind().isBinary() ? Collation.BINARY : Collation.DEFAULT);
     }
 
+    /** Returns {@code value} of {@code type} as a user variable holds it: an unsigned integer is a {@code BigInteger}. */
+    public static @Nullable Object encodeSignedness(@Nullable Object value, ColumnType type) {
+        return value instanceof Long integer && type.unsigned() ? BigInteger.valueOf(integer) : value;
+    }
+
     /**
      * Throws error 1235 if {@code operand} is a BIT or a YEAR, which MySQL does not treat as an integer in
      * {@code role}.

@@ -11,6 +11,7 @@ import io.quorate.sql.expression.Evaluator;
 import io.quorate.sql.expression.Expression;
 import io.quorate.sql.expression.ResultLimits;
 import io.quorate.sql.expression.Types;
+import io.quorate.sql.syntax.Node;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
@@ -262,7 +263,9 @@ public final class Arithmetic {
         boolean exceedsBigint = call.findConstant(0) instanceof Number constant
                 ? constant.longValue() < 0
                         && !(constant instanceof BigInteger && constant.longValue() == Long.MIN_VALUE)
-                : operand.constant() && operand.type().unsigned();
+                : operand.constant()
+                        && operand.type().unsigned()
+                        && !call.syntax().containsNode(Node.UserVariable.class::isInstance);
         ColumnType type = operand.getKind().isInteger() && !exceedsBigint
                 ? ColumnType.ofComputedInteger(operand.type().getPrecision(), false)
                 : Conversions.toDecimal(operand).type().withUnsigned(false);

@@ -130,7 +130,8 @@ public final class ExpressionBinder {
 
         return binding.markVolatile(source).withEvaluator((row, context) -> {
             Object value = source.evaluate(row, context);
-            context.getSessionAccess().setUserVariable(name, value, collation);
+            context.getSessionAccess()
+                    .setUserVariable(name, Conversions.encodeSignedness(value, source.type()), collation);
             return value;
         });
     }

@@ -37,6 +37,7 @@ final class SessionState {
     private static final List<Class<?>> VALUE_CLASSES =
             List.of(Void.class, Text.class, Binary.class, Long.class, BigInteger.class, BigDecimal.class, Double.class);
 
+    /** An integer is unsigned exactly if it is a {@code BigInteger}. */
     private final Map<String, Object> userVariables = new HashMap<>();
 
     /** The user variables that do not have the connection's collation, but that of a column or of an earlier setting. */
@@ -190,6 +191,9 @@ final class SessionState {
         BigDecimal number = NumericText.parse(new String(bytes, ISO_8859_1)).value();
         if (valueClass == Double.class) {
             return bytes[0] == '-' && number.signum() == 0 ? -0.0 : number.doubleValue();
+        }
+        if (valueClass == BigInteger.class) {
+            return number.toBigInteger();
         }
         return valueClass == BigDecimal.class ? number : Numbers.narrowInteger(number.toBigInteger());
     }

@@ -188,7 +188,8 @@ final class StatementExecutor {
     /** Returns the action that assigns the current value of {@code node} to the user variable {@code name}. */
     private Runnable evaluateAssignment(String name, Node node) {
         Expression operand = execution.createBinder(List.of()).bindNode(node);
-        Object value = Conversions.toVariableValue(operand).evaluate(execution);
+        Expression source = Conversions.toVariableValue(operand);
+        Object value = Conversions.encodeSignedness(source.evaluate(execution), source.type());
         return () -> session.state.setUserVariable(name, value, Conversions.findVariableCollation(operand));
     }
 
