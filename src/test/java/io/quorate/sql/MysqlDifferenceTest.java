@@ -2,7 +2,6 @@ package io.quorate.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.quorate.testing.ExpectedFailure;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -61,11 +60,55 @@ class MysqlDifferenceTest extends EngineTestBase {
         assertThat(first.execute("SELECT c FROM u")).isEqualTo("0");
     }
 
-    @Test
-    void storesAtMost31FractionalDigitsOfProduct() {
-        first.executeAll("CREATE TABLE u (c CHAR(60))", "INSERT INTO u VALUES ((1.0 / 3.0) * (1.0 / 3.0))");
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            %s                                 | 0.1111111111111111108888888888888
+            -%s                                | -0.1111111111111111108888888888888
+            ABS(-%s)                           | 0.1111111111111111108888888888888
+            1 - %s                             | 0.8888888888888888891111111111111
+            %s + 1 / 3                         | 0.4444444441111111108888888888888
+            %s MOD 1                           | 0.1111111111111111108888888888888
+            IF(1, %s, 0)                       | 0.1111111111111111108888888888888
+            %s * 100000000000000000000         | 11111111111111111088.8888888888888889000000000000000
+            %s / 1                             | 0.111111111111111110888888888888888889
+            %s + (1.0 / 3.0) / (7.0 / 3.0)     | 0.253968253968253967909297052154195011431486880
+            """)
+    void storesAtMost31FractionalDigitsOfProduct(String template, String expectedText) {
+        String expression = template.formatted("((1.0 / 3.0) * (1.0 / 3.0))");
+        first.executeAll(
+                "CREATE TABLE u (c CHAR(60))",
+                "INSERT INTO u VALUES (" + expression + ")",
+                "INSERT INTO u SELECT " + expression,
+                "SET @p = " + expression,
+                "INSERT INTO u VALUES (@p)");
+        moveFirstSession().executeAll("INSERT INTO u VALUES (@p)");
 
-        assertStillDiffers("bug-long-product-in-text-column", "SELECT c FROM u", "0.1111111111111111108888888888888");
+        assertThat(first.execute("SELECT c, COUNT(*) FROM u GROUP BY c")).isEqualTo(expectedText + "|4");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "(1.0/3.0) * (1.0/3.0) * (1.5 * (1.0/3.0)) / 1.5, 0.037037037037037036925925925925925926000000000",
+        "(22/7.00) / (1/3) / (1/3) / ((2.5/7.0) * (1/3)), 237.600000648000001801440003531600007045056011935440020367734432104656052342"
+    })
+    void discardsDigitsBeyondBufferOfMysql(String expression, String expectedText) {
+        first.executeAll("CREATE TABLE u (c CHAR(100))", "INSERT INTO u VALUES (" + expression + ")");
+
+        assertThat(first.execute("SELECT c FROM u")).isEqualTo(expectedText);
+    }
+
+    @Test
+    void storesAtMost31FractionalDigitsOfSumOfProducts() {
+        first.executeAll("CREATE TABLE u (c CHAR(60))", "INSERT INTO u SELECT SUM((1.0 / 3.0) * (1.0 / 3.0)) FROM t");
+
+        assertThat(first.execute("SELECT c FROM u")).isEqualTo("0.2222222222222222217777777777777");
+    }
+
+    @Test
+    void assignsLongProductToVariableThatStatementReads() {
+        first.executeAll("SET @p = 1.0 / 3.0");
+
+        assertThat(first.execute("SELECT (@p := @p * @p) > 0, @p > 0")).isEqualTo("1|1");
     }
 
     @Test
@@ -154,10 +197,5 @@ class MysqlDifferenceTest extends EngineTestBase {
         byte[] state = first.callSession(Session::exportState);
         second.updateSession(session -> session.importState(state));
         return second;
-    }
-
-    private void assertStillDiffers(String bugName, String statement, String expectedReply) {
-        String reply = first.execute(statement);
-        ExpectedFailure.assertStillFails(bugName, () -> assertThat(reply).isEqualTo(expectedReply));
     }
 }

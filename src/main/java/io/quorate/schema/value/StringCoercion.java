@@ -41,7 +41,10 @@ final class StringCoercion {
 
     private static byte[] formatValue(Object value, ColumnType type, ZoneId zone) {
         if (!(value instanceof Double || value instanceof Float)) {
-            return ValueFormat.toBytes(value, ValueFormat.UNKNOWN_SCALE, zone);
+            return ValueFormat.toBytes(
+                    value instanceof LongProduct product ? product.truncateFraction() : value,
+                    ValueFormat.UNKNOWN_SCALE,
+                    zone);
         }
         int maxDoubleLength = type.kind().isLargeObject() ? ValueFormat.MAX_COMPUTED_DOUBLE_LENGTH : Integer.MAX_VALUE;
         byte[] bytes = ValueFormat.formatFloatingPoint(

@@ -4,10 +4,12 @@ import io.quorate.schema.Collation;
 import io.quorate.schema.ColumnType;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.value.Binary;
+import io.quorate.schema.value.LongProduct;
 import io.quorate.schema.value.Numbers;
 import io.quorate.schema.value.Text;
 import io.quorate.sql.runtime.MemoryAccount;
 import io.quorate.sql.syntax.Node;
+import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -114,8 +116,13 @@ public final class Binding {
                 : input;
     }
 
-    private static Class<?> getValueClass(@Nullable Object value) {
-        return value == null ? Void.class : value.getClass();
+    /** Returns the class that determines the SQL type of {@code value}. */
+    public static Class<?> getValueClass(@Nullable Object value) {
+        return switch (value) {
+            case null -> Void.class;
+            case LongProduct _ -> BigDecimal.class;
+            default -> value.getClass();
+        };
     }
 
     /** {@code mayBeAssigned} says whether the statement itself can assign the variable, and so change its type. */

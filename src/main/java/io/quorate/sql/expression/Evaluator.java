@@ -1,5 +1,6 @@
 package io.quorate.sql.expression;
 
+import io.quorate.schema.value.LongProduct;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -65,7 +66,7 @@ public interface Evaluator {
 
     /** Returns a product of decimals, of which only {@link #MAX_SCALE} fractional digits are converted to a double. */
     record Product(@Override Evaluator delegate) implements Delegating {
-        public static final int MAX_SCALE = 31;
+        public static final int MAX_SCALE = LongProduct.MAX_SCALE;
     }
 
     /** Returns numbers that are truncated instead of rounded to an integer. */

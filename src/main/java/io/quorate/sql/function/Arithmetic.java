@@ -4,6 +4,7 @@ import io.quorate.schema.ColumnType;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.TypeKind;
+import io.quorate.schema.value.LongProduct;
 import io.quorate.schema.value.Numbers;
 import io.quorate.sql.expression.Conversions;
 import io.quorate.sql.expression.EvaluationContext;
@@ -74,8 +75,8 @@ public final class Arithmetic {
 
     /** Divides as MySQL does: truncated to whole digit groups, which is more digits than the result type shows. */
     public static BigDecimal divideDecimals(BigDecimal dividend, BigDecimal divisor) {
-        int dividendScale = Math.max(dividend.scale(), 0);
-        int divisorScale = Math.max(divisor.scale(), 0);
+        int dividendScale = Math.max(LongProduct.getStoredScale(dividend), 0);
+        int divisorScale = Math.max(LongProduct.getStoredScale(divisor), 0);
         int groupCount = Math.max(
                 Math.ceilDiv(dividendScale, Types.DIGIT_GROUP_SIZE)
                         + Math.ceilDiv(divisorScale, Types.DIGIT_GROUP_SIZE),
@@ -193,9 +194,23 @@ public final class Arithmetic {
     /** Gives {@code result} the scale that MySQL computes it with, which a text column stores. */
     private static BigDecimal adjustScale(String operator, BigDecimal left, BigDecimal right, BigDecimal result) {
         if (result.signum() != 0) {
-            return operator.equals("MOD") ? result.setScale(Math.max(left.scale(), right.scale())) : result;
+            return switch (operator) {
+                case "*" -> LongProduct.markProduct(result);
+                case "+", "-" -> LongProduct.markSum(left, right, result);
+                case "MOD" -> LongProduct.markSum(left, right, result.setScale(Math.max(left.scale(), right.scale())));
+                case "/" -> fitDigitGroups(result);
+                default -> result;
+            };
         }
         return operator.equals("+") && left.signum() == 0 ? result : BigDecimal.ZERO;
+    }
+
+    /** MySQL discards the fractional digits of a quotient that exceed its buffer. */
+    private static BigDecimal fitDigitGroups(BigDecimal quotient) {
+        int excessGroupCount = countDigitGroups(quotient) - MAX_DIGIT_GROUP_COUNT;
+        return excessGroupCount <= 0
+                ? quotient
+                : quotient.setScale(quotient.scale() - excessGroupCount * Types.DIGIT_GROUP_SIZE, RoundingMode.DOWN);
     }
 
     private static Expression bindProduct(FunctionCall call) {

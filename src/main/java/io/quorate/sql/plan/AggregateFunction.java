@@ -4,6 +4,7 @@ import io.quorate.schema.Collation;
 import io.quorate.schema.ColumnType;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.TypeKind;
+import io.quorate.schema.value.LongProduct;
 import io.quorate.schema.value.Numbers;
 import io.quorate.sql.expression.CollationRules;
 import io.quorate.sql.expression.Conversions;
@@ -161,7 +162,9 @@ record AggregateFunction(ColumnType type, Function<ExecutionContext, Accumulator
                 return sum;
             }
         }
-        return Numbers.toDecimal((Number) left).add(Numbers.toDecimal((Number) right));
+        BigDecimal leftValue = Numbers.toDecimal((Number) left);
+        BigDecimal rightValue = Numbers.toDecimal((Number) right);
+        return LongProduct.markSum(leftValue, rightValue, leftValue.add(rightValue));
     }
 
     private static AggregateFunction bindBitOperation(Expression argument, long identity, LongBinaryOperator operator) {

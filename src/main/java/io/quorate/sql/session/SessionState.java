@@ -10,11 +10,13 @@ import io.quorate.schema.Collation;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.value.Binary;
+import io.quorate.schema.value.LongProduct;
 import io.quorate.schema.value.Numbers;
 import io.quorate.schema.value.NumericText;
 import io.quorate.schema.value.Text;
 import io.quorate.schema.value.ValueFormat;
 import io.quorate.sql.SqlLimits;
+import io.quorate.sql.expression.Binding;
 import io.quorate.sql.expression.Conversions;
 import io.quorate.sql.runtime.MemoryAccount;
 import java.math.BigDecimal;
@@ -126,14 +128,17 @@ final class SessionState {
         writeValues(settings.getOverrides(), writer);
         writeValues(userVariables, writer);
         writeValues(namedLocks, writer);
-        if (!variableCollations.isEmpty()) {
-            // Earlier releases ignore this section.
+        Map<String, Object> longProducts = new HashMap<>(userVariables);
+        longProducts.values().removeIf(value -> !(value instanceof LongProduct));
+        if (!variableCollations.isEmpty() || !longProducts.isEmpty()) {
+            // Earlier releases ignore these sections.
             writeValues(
                     variableCollations.entrySet().stream()
                             .collect(Collectors.toMap(
                                     Map.Entry::getKey,
                                     entry -> Text.of(entry.getValue().getSqlName()))),
                     writer);
+            writeValues(longProducts, writer);
         }
         return writer.toByteArray();
     }
@@ -152,6 +157,11 @@ final class SessionState {
         setSettings(new SessionSettings(overrides));
         clearUserVariables();
         Map<String, @Nullable Object> collationNames = reader.hasRemaining() ? readValues(reader) : Map.of();
+        if (reader.hasRemaining()) {
+            readValues(reader)
+                    .forEach((name, value) ->
+                            variables.put(name, LongProduct.markProduct((BigDecimal) requireNonNull(value))));
+        }
         variables.forEach((name, value) -> setUserVariable(
                 name,
                 value,
@@ -168,7 +178,7 @@ final class SessionState {
         writer.writeVarInt(values.size());
         values.forEach((name, value) -> {
             writer.writeString(name);
-            writer.writeByte(VALUE_CLASSES.indexOf(value == null ? Void.class : value.getClass()));
+            writer.writeByte(VALUE_CLASSES.indexOf(Binding.getValueClass(value)));
             writer.writeSizedBytes(value == null ? new byte[0] : ValueFormat.toBytes(value, 0, ZoneOffset.UTC));
         });
     }
