@@ -64,7 +64,7 @@ Each ran on 85531bad with and without its control, and so did an adapted copy. E
 
 # Second review, from 85531bad
 
-Another model that wrote none of the fixes read every changed test line and the manual's changes up to 122e2ef2.
+Another model that wrote none of the fixes read every changed test line and the manual's changes up to a6f35a10.
 
 | Class | Result |
 |---|---|
@@ -93,7 +93,7 @@ With 200 seeds instead of 20, `SafeUpdatesRun` fails on the [known](differential
 - **Cut-over:** a second attempt may hold writes for 500 ms and twice the commit latency, which exceeds the former 1 s if commits take over 250 ms. Later attempts no longer double.
 - **Rollback:** a migration whose builds have failed on a majority now waits 5% of its elapsed time.
 - **Backup:** a copy is kept, with a warning, if the new second check is incomplete.
-- **Stated for the first time:** a hold of 5 s instead of 2 s for an imported table without a key; differences from MySQL in unsigned user variables, long decimal products, `BigInteger` parameters, invalid dates and
+- **Stated for the first time:** a hold of 5 s instead of 2 s for an imported table without a key; differences from MySQL in `BigInteger` parameters, invalid dates and
   `sql_safe_updates`; the witness directory of a node that is started by hand.
 - **New refusals and aborts:** 1213 or a closed connection for a transaction that blocks a numbering; 1205 or 1213 in an unfinished import; 1412 after `SHOW CREATE TABLE`; 1235 for invalid UTF-8 in a text
   function; 1317 after two lost nodes instead of three; `drain` and membership changes beside full nodes; replies delayed by up to 10 s during a build with costly expressions.
