@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TransactionTest extends EngineTestBase {
     @ParameterizedTest
@@ -39,6 +40,23 @@ class TransactionTest extends EngineTestBase {
             assertThat(first.execute("SELECT MAX(n) FROM t")).isEqualTo("1");
             first.executeAll("COMMIT");
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"SAVEPOINT b, ok 2", "SELECT * FROM t, error 1792"})
+    void inheritsNoAccessModeFromSavepointsAlone(String statement, String expectedReply) {
+        first.executeAll("SET SESSION TRANSACTION READ ONLY", "SET autocommit = 0", "SAVEPOINT a", statement);
+
+        first.executeAll("SET SESSION TRANSACTION READ WRITE", "BEGIN");
+
+        assertThat(first.execute("DELETE FROM t")).isEqualTo(expectedReply);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ORDER BY n", "GROUP BY n"})
+    void evaluatesCorrelatedInsertIdSubqueryForEachRow(String clause) {
+        assertThat(first.execute("SELECT id FROM t WHERE id = (SELECT LAST_INSERT_ID(2) %s)".formatted(clause)))
+                .isEqualTo("2");
     }
 
     @Test

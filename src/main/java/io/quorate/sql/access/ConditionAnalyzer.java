@@ -116,6 +116,8 @@ final class ConditionAnalyzer {
         if (node instanceof Node.ScalarSubquery(Statement.Select query)) {
             return query.from() == null
                     && query.selection().where() == null
+                    && query.selection().orderBy().isEmpty()
+                    && query.groupBy().isEmpty()
                     && query.having() == null
                     && assignsLiteralInsertId(query.items().getFirst().expression());
         }

@@ -54,6 +54,9 @@ final class SessionTransactions {
     /** Whether the transaction continues after the current statement. */
     private boolean multiStatement;
 
+    /** Whether SAVEPOINT began the transaction and no table was used since. MySQL has no transaction yet. */
+    private boolean hasOnlySavepoints;
+
     /** Completes once the last multi-statement transaction on a primary has its outcome. */
     private volatile CompletableFuture<Boolean> transactionEnd = CompletableFuture.completedFuture(true);
 
@@ -114,6 +117,7 @@ final class SessionTransactions {
     Statement.@Nullable SetNextTransaction findOwnCharacteristics() {
         SessionSettings settings = state.getSettings();
         return transaction == null
+                        || hasOnlySavepoints
                         || (transaction.isRepeatableRead() == settings.isRepeatableRead()
                                 && transaction.isReadOnly() == settings.isReadOnly())
                 ? null
@@ -130,6 +134,7 @@ final class SessionTransactions {
     }
 
     Transaction getOrBeginTransaction() {
+        hasOnlySavepoints = false;
         if (transaction != null) {
             return transaction;
         }
@@ -149,6 +154,7 @@ final class SessionTransactions {
                 requireNonNullElse(nextRepeatableRead, state.getSettings().isRepeatableRead()),
                 readOnly != null ? readOnly : isNextReadOnly());
         multiStatement = continuesAfterStatement;
+        hasOnlySavepoints = false;
         return transaction;
     }
 
@@ -257,7 +263,9 @@ final class SessionTransactions {
 
     void addSavepoint(String name) {
         if (multiStatement || !state.getSettings().isAutocommit()) {
+            boolean isUnused = transaction == null || hasOnlySavepoints;
             Savepoint added = new Savepoint(name, getOrBeginTransaction().getUndoPosition());
+            hasOnlySavepoints = isUnused;
             long totalBytes = added.estimateBytes()
                     + savepoints.stream().mapToLong(Savepoint::estimateBytes).sum();
             savepointMemory.addBytes(totalBytes - savepointMemory.getUsedBytes());
