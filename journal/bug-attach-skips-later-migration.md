@@ -16,3 +16,6 @@ unchanged. The first fix compared only index names there; a model that tested it
 
 **Test.** `AlterStatementIT.queuesTheTextOfAMigrationThatALaterOneUndoes` failed without the fix. `StatementEquivalenceTest` gained
 the cases of the new function.
+
+A model that tested that fix found one more case: `AUTO_INCREMENT = 1000`, `= 50` and `= 1000` again left 50, because the counter is no part of a layout. A statement that sets it
+no longer attaches if a later one sets it too; a new case of `StatementEquivalenceTest` failed without that. A repetition that could only fail, such as a second `ADD COLUMN`, still attaches.

@@ -59,6 +59,10 @@ final class StatementEquivalence {
         if (index == queue.size() - 1) {
             return false;
         }
+        if (setsCounter(queue.get(index))
+                && queue.stream().skip(index + 1L).anyMatch(StatementEquivalence::setsCounter)) {
+            return true;
+        }
         List<MigrationSpec> repetition = List.of(queue.get(index));
         TableDefinition before = predictLayout(RowNumberColumn.removeFrom(source), queue.subList(0, index));
         TableDefinition after = predictLayout(before, repetition);
@@ -81,6 +85,16 @@ final class StatementEquivalence {
                     || (component.apply(repeatedAfter).containsAll(afterElements)
                             && !component.apply(repeatedLast).containsAll(lastElements));
         });
+    }
+
+    /** The AUTO_INCREMENT counter is no part of a layout. */
+    private static boolean setsCounter(MigrationSpec change) {
+        try {
+            return parseStatement(change).clauses().getAutoIncrement() != 0;
+        } catch (SqlException _) {
+            // A revert has no statement to parse.
+            return false;
+        }
     }
 
     /** Skips the changes that cannot be planned, because their migrations roll back. */

@@ -70,6 +70,8 @@ class StatementEquivalenceTest {
             DROP s, ADD s BIGINT                         | MODIFY s INT        | true
             DROP s, ADD s BIGINT                         | ADD c INT           | false
             FORCE                                        | ADD KEY (instant)   | false
+            AUTO_INCREMENT = 1000                        | AUTO_INCREMENT = 50 | true
+            AUTO_INCREMENT = 1000                        | ADD c INT           | false
             """)
     void detectsLaterMigrationThatUndoesTheChange(String clauses, String laterClauses, boolean expected) {
         List<MigrationSpec> queue = Stream.of("ADD first INT", clauses, laterClauses)
