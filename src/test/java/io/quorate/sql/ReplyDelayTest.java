@@ -37,6 +37,21 @@ class ReplyDelayTest extends EngineTestBase {
         assertNoReply(reply);
     }
 
+    @Test
+    void endsDelayAtStepDown() {
+        delayNextReply(Duration.ofHours(1));
+        CompletableFuture<TestSession.Reply> reply = first.startStatement("UPDATE t SET n = 1");
+        ClusterFixture.waitUntil(
+                "the update is applied",
+                () -> second.execute("SELECT SUM(n) FROM t").equals("2"));
+
+        engine.stepDown();
+
+        assertThat(reply.thenApply(TestSession.Reply::getSummary))
+                .succeedsWithin(Duration.ofSeconds(20))
+                .isEqualTo("ok 2");
+    }
+
     private void delayNextReply(Duration delay) {
         AtomicLong delayNanos = new AtomicLong(delay.toNanos());
         engine.getStore().getApplier().setCaptureHook(engine.getTable("t").id(), new CaptureHook() {

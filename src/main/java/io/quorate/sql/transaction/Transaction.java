@@ -19,7 +19,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -336,6 +335,8 @@ public final class Transaction {
             throw e;
         }
         long replyDelayNanos = reserveReplyDelay();
+        // Started before the submission, so that a step-down either refuses the entry or ends the timer.
+        CompletableFuture<Boolean> timer = replyDelayNanos == 0 ? null : manager.startReplyTimer(replyDelayNanos);
         Commit commit = new Commit(executor);
         // The monitor keeps finishCommit from running before the release when a worker thread commits.
         synchronized (this) {
@@ -346,12 +347,10 @@ public final class Transaction {
             locks.releaseLocks(commit.pending);
         }
         closeSnapshot();
-        if (replyDelayNanos == 0) {
+        if (timer == null) {
             return commit.pending.acknowledged;
         }
         // Only the session waits: the entry, its locks and the transactions that depend on it do not.
-        CompletableFuture<Boolean> timer =
-                new CompletableFuture<Boolean>().completeOnTimeout(true, replyDelayNanos, TimeUnit.NANOSECONDS);
         return commit.pending.acknowledged.thenCompose(_ -> timer.thenRunAsync(() -> {}, executor));
     }
 

@@ -5,8 +5,11 @@ import io.quorate.sql.TableHold;
 import io.quorate.sql.runtime.TransactionMemory;
 import io.quorate.store.Store;
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The state that the transactions of one node share. Thread-safe. */
@@ -17,6 +20,7 @@ public final class TransactionManager {
     final Semaphore largeCommitPermit = new Semaphore(1, true);
     final WaitForGraph waits = new WaitForGraph();
     private final WriteGate gate = new WriteGate(waits, this::checkPrimary);
+    private final Set<CompletableFuture<Boolean>> replyTimers = ConcurrentHashMap.newKeySet();
     private volatile EpochState state;
 
     public TransactionManager(Store store, CommitService commitService, Semaphore memoryPool) {
@@ -75,10 +79,20 @@ public final class TransactionManager {
         return waits.describeWait(session);
     }
 
-    /** Ends the lock waits of the previous epoch. Its other transactions fail at their next statement. */
+    /** Returns a future that completes after {@code delayNanos}, or at a step-down. */
+    CompletableFuture<Boolean> startReplyTimer(long delayNanos) {
+        CompletableFuture<Boolean> timer = new CompletableFuture<>();
+        replyTimers.add(timer);
+        var _ = timer.completeOnTimeout(true, delayNanos, TimeUnit.NANOSECONDS)
+                .thenRun(() -> replyTimers.remove(timer));
+        return timer;
+    }
+
+    /** Ends the lock waits and reply delays of the previous epoch. Its other transactions fail at their next statement. */
     public void handleStepDown() {
         state.filters().close();
         waits.wakeAllWaiters();
+        replyTimers.forEach(timer -> timer.complete(true));
     }
 
     /** Starts the clock of {@link #getEpochAge} if this node has become the primary. */
