@@ -192,6 +192,28 @@ class MysqlDifferenceTest extends EngineTestBase {
         assertThat(first.execute("SELECT @s - 2")).isEqualTo("-3");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"UUID()", "DATABASE()", "CURDATE()", "@@time_zone", "JSON_UNQUOTE('1')", "@uuid"})
+    void comparesSystemValueInVariableWithColumnAfterSetNames(String expression) {
+        first.executeAll(
+                "CREATE TABLE u (name VARCHAR(60)) COLLATE utf8mb4_unicode_ci",
+                "SET @uuid = UUID()",
+                "SET @v = " + expression,
+                "SET NAMES utf8mb4 COLLATE utf8mb4_unicode_ci",
+                "INSERT INTO u VALUES (@v)");
+
+        assertThat(first.execute("SELECT COUNT(*) FROM u WHERE name = @v")).isEqualTo("1");
+    }
+
+    @Test
+    void keepsCollationOfLiteralInVariableOfMovedSession() {
+        first.executeAll("SET @v = 'a'");
+        TestSession moved = moveFirstSession();
+        moved.executeAll("SET NAMES utf8mb4 COLLATE utf8mb4_bin");
+
+        assertThat(moved.execute("SELECT @v = 'A'")).isEqualTo("1");
+    }
+
     /** Returns a session with the state of {@code first}, as a router restores it. */
     private TestSession moveFirstSession() {
         byte[] state = first.callSession(Session::exportState);

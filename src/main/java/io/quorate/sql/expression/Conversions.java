@@ -17,6 +17,7 @@ import io.quorate.schema.value.NumericText;
 import io.quorate.schema.value.Temporals;
 import io.quorate.schema.value.Text;
 import io.quorate.schema.value.ValueFormat;
+import io.quorate.sql.syntax.Node;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
@@ -410,6 +411,18 @@ public final class Conversions {
         return operand.type().hasCollation() && operand.coercibility() == Coercibility.IMPLICIT
                 ? operand.type().collation()
                 : null;
+    }
+
+    /**
+     * Returns whether {@code operand}, the bound {@code node}, has {@code connectionCollation} in MySQL too. A user
+     * variable or UUID() may have it only because its own is not recorded.
+     */
+    public static boolean hasConnectionCollation(Node node, Expression operand, Collation connectionCollation) {
+        return operand.getKind().isText()
+                && operand.coercibility() == Coercibility.COERCIBLE
+                && operand.type().collation() == connectionCollation
+                && !node.containsNode(child -> child instanceof Node.UserVariable
+                        || (child instanceof Node.Call call && call.name().equals("UUID")));
     }
 
     /** Converts to one of the types that a user variable can hold. */

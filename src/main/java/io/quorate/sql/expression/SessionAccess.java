@@ -29,7 +29,8 @@ public interface SessionAccess {
     @Nullable
     Collation findVariableCollation(String name);
 
-    void setUserVariable(String name, @Nullable Object value, @Nullable Collation collation);
+    void setUserVariable(
+            String name, @Nullable Object value, @Nullable Collation collation, boolean hasConnectionCollation);
 
     long getLastInsertId();
 

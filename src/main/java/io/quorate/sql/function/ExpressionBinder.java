@@ -119,19 +119,26 @@ public final class ExpressionBinder {
             case ":=" ->
                 bindAssignment(
                         ((Node.UserVariable) call.arguments().getFirst()).name(),
-                        bindNode(call.arguments().getLast()));
+                        call.arguments().getLast());
             default -> FunctionRegistry.bindCall(new FunctionCall(call, bindAll(call.arguments()), binding));
         };
     }
 
-    private Expression bindAssignment(String name, Expression operand) {
+    private Expression bindAssignment(String name, Node node) {
+        Expression operand = bindNode(node);
+        boolean hasConnectionCollation =
+                Conversions.hasConnectionCollation(node, operand, binding.getConnectionCollation());
         Collation collation = Conversions.findVariableCollation(operand);
         Expression source = Conversions.toVariableValue(operand);
 
         return binding.markVolatile(source).withEvaluator((row, context) -> {
             Object value = source.evaluate(row, context);
             context.getSessionAccess()
-                    .setUserVariable(name, Conversions.encodeSignedness(value, source.type()), collation);
+                    .setUserVariable(
+                            name,
+                            Conversions.encodeSignedness(value, source.type()),
+                            collation,
+                            hasConnectionCollation);
             return value;
         });
     }

@@ -127,10 +127,11 @@ final class SessionEffects implements SessionAccess {
     }
 
     @Override
-    public void setUserVariable(String name, @Nullable Object value, @Nullable Collation collation) {
+    public void setUserVariable(
+            String name, @Nullable Object value, @Nullable Collation collation, boolean hasConnectionCollation) {
         checkStateChangeAllowed("@" + name + " :=");
         beginIrreversibleEffect();
-        session.state.setUserVariable(name, value, collation);
+        session.state.setUserVariable(name, value, collation, hasConnectionCollation);
     }
 
     @Override

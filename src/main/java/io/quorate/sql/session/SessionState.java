@@ -45,6 +45,9 @@ final class SessionState {
     /** The user variables that do not have the connection's collation, but that of a column or of an earlier setting. */
     private final Map<String, Collation> variableCollations = new HashMap<>();
 
+    /** The names of the user variables that keep the connection's collation when it changes. The values are null. */
+    private final Map<String, @Nullable Object> connectionCollationVariables = new HashMap<>();
+
     private final MemoryAccount userVariableMemory;
     private volatile @Nullable String database;
     private SessionSettings settings = SessionSettings.DEFAULTS;
@@ -76,8 +79,8 @@ final class SessionState {
         if (!newSettings.equals(settings)) {
             Collation previousCollation = settings.getConnectionCollation();
             if (newSettings.getConnectionCollation() != previousCollation) {
-                userVariables.forEach((name, value) -> variableCollations.computeIfAbsent(
-                        name, _ -> value instanceof Text ? previousCollation : null));
+                connectionCollationVariables.keySet().forEach(name -> variableCollations.put(name, previousCollation));
+                connectionCollationVariables.clear();
             }
             settings = newSettings;
             markChanged();
@@ -93,7 +96,8 @@ final class SessionState {
         return variableCollations.get(name);
     }
 
-    void setUserVariable(String name, @Nullable Object value, @Nullable Collation collation) {
+    void setUserVariable(
+            String name, @Nullable Object value, @Nullable Collation collation, boolean hasConnectionCollation) {
         long addedBytes = estimateBytes(name, value) - estimateBytes(name, userVariables.get(name));
         try {
             userVariableMemory.addBytes(addedBytes);
@@ -103,12 +107,18 @@ final class SessionState {
         }
         userVariables.compute(name, (_, _) -> value);
         variableCollations.compute(name, (_, _) -> value instanceof Text ? collation : null);
+        if (hasConnectionCollation && value instanceof Text) {
+            connectionCollationVariables.put(name, null);
+        } else {
+            connectionCollationVariables.remove(name);
+        }
         markChanged();
     }
 
     void clearUserVariables() {
         userVariables.clear();
         variableCollations.clear();
+        connectionCollationVariables.clear();
         userVariableMemory.releaseAll();
         markChanged();
     }
@@ -130,7 +140,7 @@ final class SessionState {
         writeValues(namedLocks, writer);
         Map<String, Object> longProducts = new HashMap<>(userVariables);
         longProducts.values().removeIf(value -> !(value instanceof LongProduct));
-        if (!variableCollations.isEmpty() || !longProducts.isEmpty()) {
+        if (!variableCollations.isEmpty() || !longProducts.isEmpty() || !connectionCollationVariables.isEmpty()) {
             // Earlier releases ignore these sections.
             writeValues(
                     variableCollations.entrySet().stream()
@@ -139,6 +149,7 @@ final class SessionState {
                                     entry -> Text.of(entry.getValue().getSqlName()))),
                     writer);
             writeValues(longProducts, writer);
+            writeValues(connectionCollationVariables, writer);
         }
         return writer.toByteArray();
     }
@@ -162,12 +173,14 @@ final class SessionState {
                     .forEach((name, value) ->
                             variables.put(name, LongProduct.markProduct((BigDecimal) requireNonNull(value))));
         }
+        Map<String, @Nullable Object> connectionCollationNames = reader.hasRemaining() ? readValues(reader) : Map.of();
         variables.forEach((name, value) -> setUserVariable(
                 name,
                 value,
                 collationNames.get(name) instanceof Text collationName
                         ? Collation.findByName(collationName.toString()).orElse(null)
-                        : null));
+                        : null,
+                connectionCollationNames.containsKey(name)));
     }
 
     private static long estimateBytes(String name, @Nullable Object value) {

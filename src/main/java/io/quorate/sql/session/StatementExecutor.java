@@ -190,7 +190,10 @@ final class StatementExecutor {
         Expression operand = execution.createBinder(List.of()).bindNode(node);
         Expression source = Conversions.toVariableValue(operand);
         Object value = Conversions.encodeSignedness(source.evaluate(execution), source.type());
-        return () -> session.state.setUserVariable(name, value, Conversions.findVariableCollation(operand));
+        boolean hasConnectionCollation =
+                Conversions.hasConnectionCollation(node, operand, execution.getConnectionCollation());
+        return () -> session.state.setUserVariable(
+                name, value, Conversions.findVariableCollation(operand), hasConnectionCollation);
     }
 
     private @Nullable Object evaluateNode(Node node) {
