@@ -15,3 +15,6 @@ Two harnesses failed on a machine with a load average of 60 and were changed:
   designed. The test now also waits until the repair lists no pending node. Its assertions are the same.
 - In `SeparateMachinesIT`, the main job's three kills overlapped, because restarts were slow. `MigrationRun` asked for the migrations through a client that
   refuses after 3 s without a majority. It now waits for a primary first, as it does before it sends the statement.
+
+The first fix of `MigrationRun` waited for a primary in the load's monitor, and `SeparateMachinesIT` failed the same way once more: the monitor's view can still show a primary that was just killed.
+It now repeats the request itself while the group is unreachable, for at most the minute that a failover may take. No measurement or check changed.

@@ -1,5 +1,6 @@
 package io.quorate.workload.bench;
 
+import io.quorate.cluster.Deadline;
 import io.quorate.cluster.OperationException;
 import io.quorate.cluster.admin.migration.GroupMigration;
 import io.quorate.workload.Check;
@@ -128,11 +129,23 @@ public final class MigrationRun {
     }
 
     private boolean isSubmissionLost() {
-        // The faults leave no majority until a killed node has restarted, and the admin client does not wait for one.
-        monitor.waitForPrimary();
         return group.findAdmin()
-                .filter(admin -> admin.countMigrations() == earlierMigrationCount)
+                .filter(admin -> countMigrationsAfterFaults(admin) == earlierMigrationCount)
                 .isPresent();
+    }
+
+    /** The faults leave no majority until a killed node has restarted, and the admin client waits only 3 s for one. */
+    private static int countMigrationsAfterFaults(GroupAdmin admin) {
+        Deadline deadline = Deadline.after(MAX_FAILOVER_GAP);
+        while (true) {
+            try {
+                return admin.countMigrations();
+            } catch (OperationException e) {
+                if (deadline.isExpired() || e.getKind() != OperationException.Kind.UNREACHABLE) {
+                    throw e;
+                }
+            }
+        }
     }
 
     private void executeAlterTable() {
