@@ -2,6 +2,7 @@ package io.quorate.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorate.testing.ExpectedFailure;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -212,6 +213,14 @@ class MysqlDifferenceTest extends EngineTestBase {
         moved.executeAll("SET NAMES utf8mb4 COLLATE utf8mb4_bin");
 
         assertThat(moved.execute("SELECT @v = 'A'")).isEqualTo("1");
+    }
+
+    @Test
+    void treatsYearOfDateAsUnsigned() {
+        String reply = first.execute("SELECT YEAR('2020-01-01') - 9999");
+
+        ExpectedFailure.assertStillFails(
+                "bug-year-is-signed", () -> assertThat(reply).isEqualTo("error 1690"));
     }
 
     /** Returns a session with the state of {@code first}, as a router restores it. */
