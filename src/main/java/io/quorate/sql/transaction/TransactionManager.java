@@ -80,6 +80,7 @@ public final class TransactionManager {
     }
 
     /** Returns a future that completes after {@code delayNanos}, or at a step-down. */
+    @SuppressWarnings("CollectionUndefinedEquality") // Timers are compared by identity.
     CompletableFuture<Boolean> startReplyTimer(long delayNanos) {
         CompletableFuture<Boolean> timer = new CompletableFuture<>();
         replyTimers.add(timer);
