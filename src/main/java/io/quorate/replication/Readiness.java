@@ -5,8 +5,8 @@ public enum Readiness {
     READY,
     /** Code or caches are still cold, so the node would be slow to work off the writes of a failover. */
     WARMING_UP,
-    /** Set by the protocol, for a while, on a node that failed as candidate or primary. */
-    RECENTLY_FAILED,
+    /** Set by the protocol on a node that recently failed as candidate or primary, or whose apply is seconds behind. */
+    DEPRIORITIZED,
     /** Apply is blocked or delayed, for example by an unfinished shadow table. Nominated only if no node is ready. */
     DELAYED,
     /** The disk is full or stalled, or a table is damaged or incomplete. Never nominated, and a primary steps down. */

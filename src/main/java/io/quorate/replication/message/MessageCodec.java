@@ -35,7 +35,7 @@ public final class MessageCodec {
 
     private static final int FORMAT_VERSION = 1;
     private static final List<Readiness> READINESS_CODES = List.of(
-            Readiness.READY, Readiness.RECENTLY_FAILED, Readiness.DELAYED, Readiness.UNABLE, Readiness.WARMING_UP);
+            Readiness.READY, Readiness.DEPRIORITIZED, Readiness.DELAYED, Readiness.UNABLE, Readiness.WARMING_UP);
 
     private static final byte APPEND = 1;
     private static final byte APPEND_REPLY = 2;

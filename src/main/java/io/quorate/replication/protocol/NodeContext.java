@@ -27,6 +27,7 @@ final class NodeContext {
     final LocalTrust trust;
     final ReplicationListener listener;
     final RandomGenerator random;
+    final ApplyLag applyLag = new ApplyLag();
 
     /** The peers that refused a connection and have not been heard from since. */
     final Set<NodeId> downPeers = new HashSet<>();
@@ -135,8 +136,9 @@ final class NodeContext {
         if (log.getSyncs().getOldestRequestAgeMillis(nowMillis) > settings.stallTimeoutMillis()) {
             return Readiness.UNABLE;
         }
-        return hostReadiness.compareTo(Readiness.RECENTLY_FAILED) < 0 && nowMillis < deprioritizedUntilMillis
-                ? Readiness.RECENTLY_FAILED
+        return hostReadiness.compareTo(Readiness.DEPRIORITIZED) < 0
+                        && (nowMillis < deprioritizedUntilMillis || applyLag.isLagging(appliedIndex))
+                ? Readiness.DEPRIORITIZED
                 : hostReadiness;
     }
 

@@ -34,9 +34,12 @@ record Nomination(NodeId nominee, long highestEpoch) {
                 report -> Math.max(0, mostReceived.lastPosition().index() - report.appliedIndex());
         // Backlogs are compared coarsely, so that nodes that probe at slightly different times agree.
         long backlogUnit = settings.maxPromotionBacklog() / 4 + 1L;
+        // The entries of a lagging node may be large, so there a few of them count.
+        ToLongFunction<NodeReport> deepBacklog =
+                report -> report.readiness() == Readiness.DEPRIORITIZED ? 1 : settings.maxPromotionBacklog();
         Comparator<NodeReport> preference = Comparator.comparing(Nomination::getReadinessIgnoringWarmUp)
                 .thenComparingLong(
-                        report -> Long.highestOneBit(backlog.applyAsLong(report) / settings.maxPromotionBacklog()))
+                        report -> Long.highestOneBit(backlog.applyAsLong(report) / deepBacklog.applyAsLong(report)))
                 .thenComparing(NodeReport::readiness)
                 .thenComparing(NodeReport::lastPosition, Comparator.reverseOrder())
                 .thenComparingLong(report -> backlog.applyAsLong(report) / backlogUnit);

@@ -74,6 +74,7 @@ public final class ReplicationEngine implements ReplicationProtocol {
             resumeSnapshot();
         }
         lastPollMillis = nowMillis;
+        node.applyLag.recordCommitIndex(node.log.getCommitIndex(), node.nowMillis);
         if (creation != null && creation.poll(waiters)) {
             creation = null;
         }

@@ -39,9 +39,15 @@ record Switchover(NodeId target, long deadlineMillis) {
             return "its apply or its build is delayed, or its disk is full or stalled";
         }
         long backlog = node.log.getCommitIndex() - report.appliedIndex();
-        return backlog > node.settings.maxPromotionBacklog()
-                ? "its apply backlog is %d entries, and the limit is %d"
-                        .formatted(backlog, node.settings.maxPromotionBacklog())
+        if (backlog > node.settings.maxPromotionBacklog()) {
+            return "its apply backlog is %d entries, and the limit is %d"
+                    .formatted(backlog, node.settings.maxPromotionBacklog());
+        }
+        boolean isBehindAnotherReplica = report.readiness() == Readiness.DEPRIORITIZED
+                && node.applyLag.isLagging(report.appliedIndex())
+                && replicas.listStatuses().stream().anyMatch(status -> !node.applyLag.isLagging(status.appliedIndex()));
+        return isBehindAnotherReplica
+                ? "its apply backlog of %d entries is several seconds old".formatted(backlog)
                 : null;
     }
 

@@ -9,6 +9,7 @@ import io.quorate.replication.OperationResult;
 import io.quorate.replication.ReplicationProtocol;
 import io.quorate.replication.Role;
 import io.quorate.replication.RoleState;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -92,6 +93,51 @@ class PromotionScenarioTest extends GroupScenario {
 
         assertThat(group.waitForPrimary()).isIn(n4, n5);
         assertThat(group.findPrimary().getStatus().appliedIndex()).isGreaterThan(commitIndex);
+    }
+
+    @Test
+    void prefersWarmUpToFewEntriesThatAreUnappliedForSeconds() {
+        Stream.of(n3, n4, n5).forEach(machine -> machine.warmingUp = true);
+        delayApplyForSeconds(n2);
+
+        n1.crash();
+
+        assertThat(waitForCandidate()).isNotEqualTo(n2);
+    }
+
+    @Test
+    void prefersSmallerBacklogIfEveryReplicaIsSecondsBehind() {
+        delayApplyForSeconds(n2, n3, n4);
+        delayApplyForSeconds(n5);
+
+        n1.crash();
+
+        assertThat(waitForCandidate()).isEqualTo(n5);
+    }
+
+    @Test
+    void refusesSwitchoverToReplicaThatIsSecondsBehindUntilItHasCaughtUp() {
+        delayApplyForSeconds(n2);
+
+        assertThat(switchOver(n1, n2).outcome()).isEqualTo(REFUSED);
+
+        n2.applyPaused = false;
+        commitWrites(1);
+        waitForCatchUp(n2);
+        group.scheduler.runFor(100);
+        assertThat(switchOver(n1, n2).outcome()).isEqualTo(COMPLETED);
+    }
+
+    private void delayApplyForSeconds(Machine... machines) {
+        Stream.of(machines).forEach(machine -> machine.applyPaused = true);
+        commitWrites(5);
+        group.scheduler.runFor(5000);
+    }
+
+    private Machine waitForCandidate() {
+        Predicate<Machine> isCandidate = machine -> machine.process.roleState.role() == Role.CANDIDATE;
+        group.waitUntil("a candidate", () -> Stream.of(n2, n3, n4, n5).anyMatch(isCandidate));
+        return Stream.of(n2, n3, n4, n5).filter(isCandidate).findFirst().orElseThrow();
     }
 
     private void leaveTailOnlyOnLaggingN2(int earlierWriteCount) {
