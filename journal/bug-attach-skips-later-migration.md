@@ -18,4 +18,9 @@ unchanged. The first fix compared only index names there; a model that tested it
 the cases of the new function.
 
 A model that tested that fix found one more case: `AUTO_INCREMENT = 1000`, `= 50` and `= 1000` again left 50, because the counter is no part of a layout. A statement that sets it
-no longer attaches if a later one sets it too; a new case of `StatementEquivalenceTest` failed without that. A repetition that could only fail, such as a second `ADD COLUMN`, still attaches.
+no longer attaches if a later one sets it too; a new case of `StatementEquivalenceTest` failed without that.
+
+A model that tested the core found five more. A counter also ends with its column; an equal counter made a statement run twice; a later migration that would restore the change
+can fail; and a repetition that could only fail attached although a part of its change was undone, in two forms. Now every step of the queue is compared, counters by value, and a change
+counts as undone if an element that it added or changed is lost, or a name that it dropped returns. Such a repetition gets the error that it would get in submission order.
+Six new cases of `StatementEquivalenceTest` failed without this.

@@ -9,7 +9,11 @@ import io.quorate.schema.TableDefinition;
 import io.quorate.sql.ddl.AlterTable;
 import io.quorate.sql.ddl.DdlParser;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -59,16 +63,40 @@ final class StatementEquivalence {
         if (index == queue.size() - 1) {
             return false;
         }
-        if (setsCounter(queue.get(index))
-                && queue.stream().skip(index + 1L).anyMatch(StatementEquivalence::setsCounter)) {
-            return true;
-        }
-        List<MigrationSpec> repetition = List.of(queue.get(index));
+        MigrationSpec change = queue.get(index);
+        long counter = parseCounter(change);
         TableDefinition before = predictLayout(RowNumberColumn.removeFrom(source), queue.subList(0, index));
+        TableDefinition layout = predictLayout(before, List.of(change));
+        // Every step counts, because a migration that would restore the change can fail.
+        for (MigrationSpec later : queue.subList(index + 1, queue.size())) {
+            TableDefinition next = predictLayout(layout, List.of(later));
+            long laterCounter = parseCounter(later);
+            boolean replacesCounter = (laterCounter != 0 && laterCounter != counter)
+                    || (layout.findAutoIncrementPosition() >= 0 && next.findAutoIncrementPosition() < 0);
+            if ((counter != 0 && replacesCounter) || isUndoneIn(next, change, before)) {
+                return true;
+            }
+            layout = next;
+        }
+        return false;
+    }
+
+    /** Returns whether {@code last} lacks a part of what {@code change} did to {@code before}. */
+    private static boolean isUndoneIn(TableDefinition last, MigrationSpec change, TableDefinition before) {
+        List<MigrationSpec> repetition = List.of(change);
         TableDefinition after = predictLayout(before, repetition);
-        TableDefinition last = predictLayout(after, queue.subList(index + 1, queue.size()));
         TableDefinition repeatedAfter = predictLayout(after, repetition);
         TableDefinition repeatedLast = predictLayout(last, repetition);
+        boolean losesElement = LAYOUT_COMPONENTS.stream().anyMatch(component -> {
+            List<?> addedElements = new ArrayList<>(component.apply(after));
+            addedElements.removeAll(component.apply(before));
+            return !component.apply(last).containsAll(addedElements);
+        });
+        Set<String> droppedNames = listNames(before);
+        droppedNames.removeAll(listNames(after));
+        if (losesElement || !Collections.disjoint(droppedNames, listNames(last))) {
+            return true;
+        }
         if (repeatedAfter.equals(after)) {
             return !repeatedLast.equals(last);
         }
@@ -79,21 +107,26 @@ final class StatementEquivalence {
             if (component.apply(repeatedAfter).equals(afterElements)) {
                 return !component.apply(repeatedLast).equals(lastElements);
             }
-            boolean losesElement = afterElements.stream()
-                    .anyMatch(element -> !component.apply(before).contains(element) && !lastElements.contains(element));
-            return losesElement
-                    || (component.apply(repeatedAfter).containsAll(afterElements)
-                            && !component.apply(repeatedLast).containsAll(lastElements));
+            return component.apply(repeatedAfter).containsAll(afterElements)
+                    && !component.apply(repeatedLast).containsAll(lastElements);
         });
     }
 
-    /** The AUTO_INCREMENT counter is no part of a layout. */
-    private static boolean setsCounter(MigrationSpec change) {
+    private static Set<String> listNames(TableDefinition table) {
+        Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+        table.columns().forEach(column -> names.add("column " + column.name()));
+        table.indexes().forEach(index -> names.add("index " + index.name()));
+        table.checks().forEach(check -> names.add("check " + check.name()));
+        return names;
+    }
+
+    /** Returns the AUTO_INCREMENT option, or 0. The counter is no part of a layout. */
+    private static long parseCounter(MigrationSpec change) {
         try {
-            return parseStatement(change).clauses().getAutoIncrement() != 0;
+            return parseStatement(change).clauses().getAutoIncrement();
         } catch (SqlException _) {
             // A revert has no statement to parse.
-            return false;
+            return 0;
         }
     }
 

@@ -72,9 +72,20 @@ class StatementEquivalenceTest {
             FORCE                                        | ADD KEY (instant)   | false
             AUTO_INCREMENT = 1000                        | AUTO_INCREMENT = 50 | true
             AUTO_INCREMENT = 1000                        | ADD c INT           | false
+            ADD KEY (local), AUTO_INCREMENT = 1000       | ADD c INT, AUTO_INCREMENT = 1000 | false
+            AUTO_INCREMENT = 1000                        | MODIFY id INT AUTO_INCREMENT; MODIFY id INT | true
+            MODIFY id BIGINT                             | MODIFY id SMALLINT; MODIFY id BIGINT, ADD UNIQUE (local) | true
+            MODIFY id BIGINT, ADD c INT                  | MODIFY id SMALLINT  | true
+            MODIFY id BIGINT, ADD c INT                  | ADD d INT FIRST; DROP s | false
+            ADD UNIQUE u (local)                         | DROP KEY u, ADD KEY u (local) | true
+            ADD UNIQUE u (instant)                       | ADD d INT FIRST; DROP local; MODIFY id BIGINT; FORCE | false
+            ADD CONSTRAINT c CHECK (id > 0)              | ADD d INT FIRST; MODIFY id BIGINT | false
+            DROP s, ADD c INT                            | ADD s INT           | true
+            DROP s, ADD c INT                            | ADD d INT           | false
             """)
     void detectsLaterMigrationThatUndoesTheChange(String clauses, String laterClauses, boolean expected) {
-        List<MigrationSpec> queue = Stream.of("ADD first INT", clauses, laterClauses)
+        List<MigrationSpec> queue = Stream.of(
+                        String.join(";", "ADD first INT", clauses, laterClauses).split(";", -1))
                 .map(text -> createSpec(text, "shop", ZoneOffset.UTC))
                 .toList();
 
