@@ -1,11 +1,14 @@
-# The holder of a `READ` lock saw an import's writes
+# The holder of a read lock saw an import's writes
 
 A model that tested clients found it.
 
-An import writes past the SQL engine's locks. A session with `LOCK TABLES t READ` on the primary saw new rows, so a default `mysqldump` of an unfinished import
-could mix states.
+An import writes past the SQL engine's locks. A session with `LOCK TABLES t READ` or `FLUSH TABLES WITH READ LOCK` on the primary saw new rows, so a `mysqldump`
+of an unfinished import could mix states.
 
-A session whose locks are all `READ` locks of imported tables now also reads one snapshot, as under `READ LOCAL` on a replica. Making the import wait instead would
-let a trial query stall it, and keep snapshots open on the source. `FLUSH TABLES WITH READ LOCK` still does not stop an import.
+The holder now reads one snapshot of each imported database (`ImportSnapshots`), whatever other tables it has locked. Making the import wait instead would
+let a trial query stall it, and keep snapshots open on the source. Other sessions therefore still see new rows.
 
-`ImportFailureIT.showsOneStateUnderReadLocks` shows the fix, and `showsOneStateUnderGlobalReadLock` is the expected failure for the global lock, for which no fix was tried.
+- The snapshot is taken with the lock. If the import starts later, or is within a large source transaction, the first read of its database takes it.
+- A transaction whose own snapshot was opened under the global lock keeps it after `UNLOCK TABLES`, so that its reads stay repeatable.
+
+`ImportFailureIT.showsOneStateUnderReadLocks`, `showsOneStateUnderGlobalReadLock` and `ImportLockTest` show it.

@@ -19,7 +19,6 @@ import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlQuoting;
 import io.quorate.testing.ClusterFixture;
 import io.quorate.testing.CommandResult;
-import io.quorate.testing.ExpectedFailure;
 import io.quorate.testing.MysqlServer;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -612,8 +611,8 @@ class ImportFailureIT {
             long rowCount = queryLong(holder, query);
             executeSql(holder, "UNLOCK TABLES");
 
-            ExpectedFailure.assertStillFails(
-                    "bug-import-ignores-read-locks", () -> assertThat(rowCount).isEqualTo(3));
+            assertThat(rowCount).isEqualTo(3);
+            assertThat(queryLong(holder, query)).isEqualTo(4);
         }
     }
 

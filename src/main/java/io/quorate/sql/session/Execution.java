@@ -292,18 +292,35 @@ final class Execution implements ExecutionContext, StatementContext {
 
     @Override
     public ReadView awaitSnapshot(TableLayout table) {
-        if (session.transactions.hasSnapshot()) {
+        Transaction importSnapshot = findImportSnapshot(table.getDefinition());
+        if (importSnapshot != null || session.transactions.hasSnapshot()) {
             awaitAccess(table.getDefinition().id(), TableAccess.PLAIN_READ);
         } else {
             openConsistentSnapshot(table.getDefinition());
         }
         ReadView snapshot = getTransaction().getSnapshot(table);
+        if (importSnapshot != null) {
+            // The transaction's own snapshot is now open too, which retains importSnapshot until the transaction ends.
+            snapshot = importSnapshot.getSnapshot(table);
+        }
         ImportedRows.checkSnapshot(session.services.store, table.getDefinition().database(), snapshot);
         ShownTables shownTables = findShownTables();
         if (shownTables != null) {
             shownTables.checkColumns(table.getDefinition());
         }
         return snapshot;
+    }
+
+    /** Returns the one of the {@link ImportSnapshots} from which the session must read {@code table}, or null. */
+    private @Nullable Transaction findImportSnapshot(TableDefinition table) {
+        SessionLocks locks = session.transactions.locks;
+        if (locks.getSnapshot() != null || (locks.holdsTableLocks() && !locks.holdsOnlyReadLock(table.id()))) {
+            return null;
+        }
+        if (locks.holdsLocks()) {
+            session.transactions.importSnapshots.awaitSnapshot(table.database(), createLockRequester());
+        }
+        return session.transactions.importSnapshots.findSnapshot(table.database());
     }
 
     /** A WRITE lock or an imported transaction can begin between the waits and the snapshot, which is then discarded. */

@@ -1,12 +1,12 @@
 package io.quorate.sql.session;
 
+import io.quorate.schema.DatabaseDefinition;
 import io.quorate.schema.SqlException;
 import io.quorate.sql.Role;
 import io.quorate.sql.ddl.TableName;
 import io.quorate.sql.plan.PlanningContext;
 import io.quorate.sql.syntax.Statement;
 import io.quorate.sql.syntax.TableSource;
-import io.quorate.store.ImportTargets;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -25,7 +25,7 @@ record LockStatementExecutor(StatementRunner runner, Execution execution) {
         commitTransaction();
         runner.confirmRead();
         SessionLocks held = session.transactions.locks;
-        held.unlockTables();
+        session.transactions.unlockTables();
         PlanningContext planning = execution.createPlanningContext(session.services.store.getCatalog());
         List<TableLock> locks = Stream.concat(
                         statement.readTables().stream().map(table -> TableLock.of(table, false, planning)),
@@ -40,16 +40,12 @@ record LockStatementExecutor(StatementRunner runner, Execution execution) {
             held.checkNoGlobalLock();
         }
         held.lockTables(locks, session.requireWritableEpoch(), execution.createLockRequester());
-        ImportTargets imports = session.services.store.getImportTargets();
-        if (locks.stream().allMatch(lock -> !lock.isExclusive() && imports.isTarget(lock.getDatabase()))) {
-            // An import does not wait for locks, and nobody else can write its tables.
-            try {
-                lockSnapshot(locks);
-            } catch (RuntimeException e) {
-                held.unlockTables();
-                throw e;
-            }
-        }
+        openImportSnapshots(locks.stream().filter(lock -> !lock.isExclusive()).map(TableLock::getDatabase));
+    }
+
+    /** Skips a database whose import is within a source transaction; its first read waits instead. */
+    private void openImportSnapshots(Stream<String> databases) {
+        databases.distinct().forEach(execution.session.transactions.importSnapshots::tryOpenSnapshot);
     }
 
     private void lockSnapshot(List<TableLock> locks) {
@@ -76,7 +72,7 @@ record LockStatementExecutor(StatementRunner runner, Execution execution) {
             // Success means that the locks have held until now, and waiting readers must see the holder's last write.
             runner.confirmRead();
         }
-        held.unlockAll();
+        execution.session.transactions.unlockAll();
     }
 
     void flushTables(boolean readLock) {
@@ -92,6 +88,8 @@ record LockStatementExecutor(StatementRunner runner, Execution execution) {
         if (readLock) {
             runner.confirmRead();
             session.transactions.locks.lockAllTables(session.requireWritableEpoch(), execution.createLockRequester());
+            openImportSnapshots(
+                    session.services.store.getCatalog().listDatabases().stream().map(DatabaseDefinition::name));
         }
     }
 

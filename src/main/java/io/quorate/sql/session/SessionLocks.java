@@ -26,7 +26,7 @@ final class SessionLocks {
     private List<TableLock> tableLocks = List.of();
     private @Nullable TableHold globalHold;
 
-    /** What the session reads under LOCK TABLES ... READ LOCAL on a replica, or under READ locks of imported tables. */
+    /** What the session reads under LOCK TABLES ... READ LOCAL on a replica. */
     private @Nullable Transaction snapshot;
 
     /** The epoch in which the holds were taken, or NO_EPOCH if there are none. */
@@ -43,6 +43,15 @@ final class SessionLocks {
 
     boolean holdsLocks() {
         return holdsTableLocks() || globalHold != null;
+    }
+
+    /** Returns whether LOCK TABLES has locked the table {@code tableId}, and only for reading. */
+    boolean holdsOnlyReadLock(long tableId) {
+        var catalog = store.getCatalog();
+        List<TableLock> matching = tableLocks.stream()
+                .filter(lock -> lock.findTableId(catalog) == tableId)
+                .toList();
+        return !matching.isEmpty() && matching.stream().noneMatch(TableLock::isExclusive);
     }
 
     /** Returns whether another primary may have accepted the writes that the locks were to exclude. Thread-safe. */

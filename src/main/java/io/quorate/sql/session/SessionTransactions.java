@@ -37,6 +37,7 @@ final class SessionTransactions {
 
     final LockOwner lockOwner;
     final SessionLocks locks;
+    final ImportSnapshots importSnapshots;
 
     @Nullable
     ShownTables shownTables;
@@ -70,6 +71,7 @@ final class SessionTransactions {
         workers = services.workers;
         manager = services.getTransactions();
         locks = new SessionLocks(manager, services.store);
+        importSnapshots = new ImportSnapshots(manager, services.store, lockOwner);
         drain = services.getDrain();
         savepointMemory = new MemoryAccount(
                 services.memoryPool,
@@ -287,7 +289,25 @@ final class SessionTransactions {
 
     void reset() {
         rollback();
+        unlockAll();
+    }
+
+    /** Ends LOCK TABLES, and keeps the global read lock. */
+    void unlockTables() {
+        locks.unlockTables();
+        closeUnusedImportSnapshots();
+    }
+
+    void unlockAll() {
         locks.unlockAll();
+        closeUnusedImportSnapshots();
+    }
+
+    /** A transaction can outlast the global read lock, and its reads must stay repeatable. */
+    private void closeUnusedImportSnapshots() {
+        if (!locks.holdsLocks() && !hasSnapshot()) {
+            importSnapshots.closeSnapshots();
+        }
     }
 
     private boolean isNextReadOnly() {
@@ -314,6 +334,7 @@ final class SessionTransactions {
         multiStatement = false;
         savepoints.clear();
         savepointMemory.releaseAll();
+        closeUnusedImportSnapshots();
     }
 
     /** Ends the effect of SET TRANSACTION, as COMMIT and most implicit commits do even if no transaction has begun. */

@@ -134,7 +134,7 @@ final class StatementExecutor {
             // A statement that a switchover has paused must be repeated on the new primary.
             session.requireWritableEpoch();
         }
-        transactions.locks.unlockTables();
+        transactions.unlockTables();
         Transaction transaction = transactions.beginTransaction(true, begin.readOnly());
         if (begin.consistentSnapshot()) {
             transaction.openSnapshot();
