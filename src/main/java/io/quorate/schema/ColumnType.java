@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
  * The type of a column or an expression.
  *
  * @param length characters of CHAR and VARCHAR, bytes of BINARY and VARBINARY, precision of DECIMAL, bits of BIT, 1 for
- *     TINYINT(1), the digits of a computed BIGINT if they are known, otherwise 0
+ *     TINYINT(1), the digits of a computed integer if they are known, otherwise 0
  * @param scale fractional digits of DECIMAL, TIME, DATETIME and TIMESTAMP, otherwise 0
  * @param collation {@link Collation#BINARY} except for text, ENUM, SET and JSON
  */
@@ -29,6 +29,9 @@ public record ColumnType(
     public static final ColumnType BIGINT = of(TypeKind.BIGINT);
     public static final ColumnType BIGINT_UNSIGNED = BIGINT.withUnsigned(true);
     public static final ColumnType YEAR = of(TypeKind.YEAR).withUnsigned(true);
+    /** The result type of the function YEAR. No other SMALLINT has a length. */
+    public static final ColumnType COMPUTED_YEAR = of(TypeKind.SMALLINT, 4, 0).withUnsigned(true);
+
     public static final ColumnType DOUBLE = of(TypeKind.DOUBLE);
     public static final ColumnType DATE = of(TypeKind.DATE);
     public static final ColumnType JSON = of(TypeKind.JSON);
@@ -141,7 +144,7 @@ public record ColumnType(
     public int getPrecision() {
         return switch (kind) {
             case TINYINT -> 3;
-            case SMALLINT -> 5;
+            case SMALLINT -> length > 0 ? length : 5;
             case MEDIUMINT -> unsigned ? 8 : 7;
             case INT -> 10;
             case BIGINT -> length > 0 ? length : unsigned ? 20 : 19;

@@ -2,7 +2,6 @@ package io.quorate.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.quorate.testing.ExpectedFailure;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -219,8 +218,7 @@ class MysqlDifferenceTest extends EngineTestBase {
     void treatsYearOfDateAsUnsigned() {
         String reply = first.execute("SELECT YEAR('2020-01-01') - 9999");
 
-        ExpectedFailure.assertStillFails(
-                "bug-year-is-signed", () -> assertThat(reply).isEqualTo("error 1690"));
+        assertThat(reply).isEqualTo("error 1690");
     }
 
     /** Returns a session with the state of {@code first}, as a router restores it. */

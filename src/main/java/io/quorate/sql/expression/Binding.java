@@ -33,14 +33,21 @@ public final class Binding {
     }
 
     private final EvaluationContext context;
+    private final boolean usesVersion2Types;
     private final List<TypeGuard> guards = new ArrayList<>();
 
     private final Set<Node> foldedTests = Collections.newSetFromMap(new IdentityHashMap<>(1));
 
     private int volatileCount;
 
-    public Binding(EvaluationContext context) {
+    public Binding(EvaluationContext context, boolean usesVersion2Types) {
         this.context = context;
+        this.usesVersion2Types = usesVersion2Types;
+    }
+
+    /** Returns whether functions have the result types of group version 2, in which that of YEAR is signed. */
+    public boolean usesVersion2Types() {
+        return usesVersion2Types;
     }
 
     public Collation getConnectionCollation() {
@@ -123,6 +130,14 @@ public final class Binding {
             case LongProduct _ -> BigDecimal.class;
             default -> value.getClass();
         };
+    }
+
+    public Expression bindSystemVariable(Node.SystemVariable variable) {
+        Expression input = bindInput(
+                Coercibility.SYSCONST, execution -> execution.getSessionAccess().getSystemVariable(variable));
+        return context.getSessionAccess().isUnsignedVariable(variable)
+                ? input.mapValue(ColumnType.BIGINT_UNSIGNED, (value, _) -> value)
+                : input;
     }
 
     /** {@code mayBeAssigned} says whether the statement itself can assign the variable, and so change its type. */

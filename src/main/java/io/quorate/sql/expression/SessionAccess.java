@@ -22,6 +22,8 @@ public interface SessionAccess {
     @Nullable
     Object getSystemVariable(Node.SystemVariable variable);
 
+    boolean isUnsignedVariable(Node.SystemVariable variable);
+
     @Nullable
     Object getUserVariable(String name);
 

@@ -280,7 +280,11 @@ public final class Arithmetic {
                         && !(constant instanceof BigInteger && constant.longValue() == Long.MIN_VALUE)
                 : operand.constant()
                         && operand.type().unsigned()
-                        && !call.syntax().containsNode(Node.UserVariable.class::isInstance);
+                        && (call.binding().usesVersion2Types()
+                                || operand.type().getPrecision() >= ColumnType.BIGINT.getPrecision())
+                        && !call.syntax()
+                                .containsNode(node ->
+                                        node instanceof Node.UserVariable || node instanceof Node.SystemVariable);
         ColumnType type = operand.getKind().isInteger() && !exceedsBigint
                 ? ColumnType.ofComputedInteger(operand.type().getPrecision(), false)
                 : Conversions.toDecimal(operand).type().withUnsigned(false);

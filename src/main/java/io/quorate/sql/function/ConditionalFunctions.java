@@ -180,7 +180,11 @@ final class ConditionalFunctions {
         EqualityTest test = EqualityTest.of(operand, call.getArgument(1), call.getName());
         checkNullIfOperands(operand, call.getArgument(1));
         Predicates.checkDateLiteral(call, 1, test.candidateKey());
-        Expression result = call.createResult(operand.type(), (row, context) -> {
+        // MySQL converts a year to text here, so a difference of the result can be negative.
+        ColumnType type = operand.type().equals(ColumnType.COMPUTED_YEAR)
+                ? ColumnType.ofComputedInteger(operand.type().getPrecision(), false)
+                : operand.type();
+        Expression result = call.createResult(type, (row, context) -> {
                     Object value = operand.evaluate(row, context);
                     return test.matches(value, row, context) ? null : value;
                 })

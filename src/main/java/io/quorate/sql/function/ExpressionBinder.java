@@ -76,10 +76,7 @@ public final class ExpressionBinder {
                         (_, _) -> value);
             case Node.Parameter(int index) ->
                 binding.bindInput(Coercibility.COERCIBLE, context -> context.getParameter(index));
-            case Node.SystemVariable variable ->
-                binding.bindInput(
-                        Coercibility.SYSCONST,
-                        context -> context.getSessionAccess().getSystemVariable(variable));
+            case Node.SystemVariable variable -> binding.bindSystemVariable(variable);
             case Node.UserVariable(String name) -> binding.bindUserVariable(name, assignsVariables);
             case Node.Cast cast ->
                 Casts.bindCast(

@@ -100,7 +100,11 @@ final class Intervals {
                 "YEAR,QUARTER,MONTH,DAY,HOUR,MINUTE,SECOND,MICROSECOND",
                 1,
                 call -> bindExtraction(call.getArgument(0), List.of(Unit.valueOf(call.getName())))
-                        .mapValue(ColumnType.BIGINT, (value, _) -> Math.abs((Long) value)));
+                        .mapValue(
+                                call.getName().equals("YEAR") && !call.binding().usesVersion2Types()
+                                        ? ColumnType.COMPUTED_YEAR
+                                        : ColumnType.BIGINT,
+                                (value, _) -> Math.abs((Long) value)));
     }
 
     private static List<Unit> parseFields(FunctionCall call, int argumentIndex) {

@@ -102,7 +102,7 @@ final class SessionFunctions {
                 name,
                 argumentCount,
                 call -> call.markVolatile(call.bindFunction(
-                        ColumnType.BIGINT,
+                        ColumnType.BIGINT.withUnsigned(name.equals("IS_USED_LOCK") || name.equals("RELEASE_ALL_LOCKS")),
                         arguments -> body.apply(arguments.context().getSessionAccess(), arguments),
                         ArgumentType.STRING,
                         ArgumentType.DOUBLE)));

@@ -118,7 +118,7 @@ final class Execution implements ExecutionContext, StatementContext {
                 session.services.metadata,
                 getDatabase(),
                 hasSqlMode(SqlMode.ONLY_FULL_GROUP_BY),
-                new Binding(this),
+                new Binding(this, false),
                 invocation.statement().getParsed().assignsVariables());
     }
 
@@ -204,6 +204,11 @@ final class Execution implements ExecutionContext, StatementContext {
     @Override
     public ZoneId getTimeZone() {
         return session.getTimeZone();
+    }
+
+    @Override
+    public boolean usesVersion2StoredTypes() {
+        return !session.services.store.getGroupVersion().isAtLeast(GroupVersion.V3);
     }
 
     @Override

@@ -109,6 +109,11 @@ final class SessionEffects implements SessionAccess {
         return getSystemVariable(variable.name(), variable.scope() == Node.VariableScope.GLOBAL);
     }
 
+    @Override
+    public boolean isUnsignedVariable(Node.SystemVariable variable) {
+        return SystemVariables.isUnsigned(variable.name());
+    }
+
     private Collation getDatabaseCollation() {
         String name = getDatabase();
         DatabaseDefinition database =

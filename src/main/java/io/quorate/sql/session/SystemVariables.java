@@ -155,6 +155,12 @@ final class SystemVariables {
         }
     }
 
+    /** MySQL's integer variables are unsigned, and its switches are signed. */
+    static boolean isUnsigned(String name) {
+        Definition definition = getDefinition(name);
+        return definition.defaultValue() instanceof Number && !definition.isSwitch() && !name.equals("quorate_epoch");
+    }
+
     static Object getDefaultValue(String name) {
         return getDefinition(name).defaultValue();
     }

@@ -22,6 +22,7 @@ import io.quorate.sql.ddl.DdlParser;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.function.Consumer;
@@ -149,6 +150,22 @@ class StoredExpressionTest {
         new RowConverter(source, target, ZoneOffset.UTC, version, null).convertRow(row, 0, row.length, converted);
 
         assertThat(new RowCodec(target).decodeRow(converted.toByteArray())[2]).isEqualTo(Text.of(expectedText));
+    }
+
+    @Test
+    void keepsYearSignedInMigrationsOfVersion2() {
+        TableDefinition source = createTable("d DATE");
+        TableDefinition target = alterTable(source, "ADD n INT AS (YEAR(d) - 2000)");
+        byte[] row = new RowCodec(source).encodeRow(new Object[] {1L, LocalDate.EPOCH});
+        ByteWriter converted = new ByteWriter();
+        Consumer<ConversionVersion> converter =
+                version -> new RowConverter(source, target, ZoneOffset.UTC, version, null)
+                        .convertRow(row, 0, row.length, converted);
+
+        converter.accept(ConversionVersion.V2);
+        assertThat(new RowCodec(target).decodeRow(converted.toByteArray())[2]).isEqualTo(-30L);
+        assertThatThrownBy(() -> converter.accept(ConversionVersion.V3))
+                .hasMessageContaining("BIGINT UNSIGNED value is out of range");
     }
 
     private static LongPredicate createFitTest(String actions) {

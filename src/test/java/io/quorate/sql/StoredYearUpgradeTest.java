@@ -1,0 +1,44 @@
+package io.quorate.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorate.store.GroupVersion;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** In a stored expression, the result of YEAR is signed below group version 3. */
+class StoredYearUpgradeTest extends EngineTestBase {
+    @BeforeEach
+    void raiseToVersion2() {
+        CommitService.adaptCallback(
+                        callback -> log.submit(log.getWritableEpoch(), GroupVersion.V2.encodeEntry(), callback))
+                .join();
+    }
+
+    @Test
+    void rejectsNegativeDifferenceOnlyInWritesOfVersion3() {
+        first.executeAll(
+                "CREATE TABLE u (id INT PRIMARY KEY, d DATE, n INT AS (YEAR(d) - 2000))",
+                "CREATE TABLE v (d DATE CHECK (YEAR(d) - 2000 < 50))",
+                "INSERT INTO u (id, d) VALUES (1, '1970-01-01')",
+                "INSERT INTO v VALUES ('1970-01-01')");
+        engine.raiseGroupVersion();
+
+        assertThat(first.execute("INSERT INTO u (id, d) VALUES (2, '1970-01-01')"))
+                .isEqualTo("error 1690");
+        assertThat(first.execute("INSERT INTO v VALUES ('1970-01-01')")).isEqualTo("error 3819");
+        assertThat(first.execute("UPDATE u SET id = 3")).isEqualTo("ok 1");
+        assertThat(first.execute("SELECT id, n FROM u")).isEqualTo("3|-30");
+    }
+
+    @Test
+    void opensTableWhoseConstantOverflowsInVersion3() {
+        first.executeAll(
+                "CREATE TABLE u (id INT PRIMARY KEY, n INT AS (id + -(YEAR('1970-01-01') - 2000)))",
+                "INSERT INTO u (id) VALUES (1)");
+        engine.raiseGroupVersion();
+        first.executeAll("INSERT INTO u (id) VALUES (2)");
+
+        assertThat(first.execute("SELECT n FROM u")).isEqualTo("31; 32");
+    }
+}
