@@ -2,6 +2,7 @@ package io.quorate.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorate.testing.ExpectedFailure;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -219,6 +220,18 @@ class MysqlDifferenceTest extends EngineTestBase {
         String reply = first.execute("SELECT YEAR('2020-01-01') - 9999");
 
         assertThat(reply).isEqualTo("error 1690");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            quoteCharacter = '"',
+            value = {"@u - n, 1.500000000000000000000000000000", "b'1' - 2, -1", "-(~YEAR(NOW())), error 1690"})
+    void derivesResultTypeLikeMysql(String expression, String expectedReply) {
+        first.executeAll("SET @u = 1.50");
+        String reply = first.execute("SELECT " + expression + " FROM t WHERE id = 1");
+
+        ExpectedFailure.assertStillFails(
+                "bug-derived-numeric-types", () -> assertThat(reply).isEqualTo(expectedReply));
     }
 
     /** Returns a session with the state of {@code first}, as a router restores it. */
