@@ -5,8 +5,9 @@ A comparison of about 600 integer expressions found the same in `IS_USED_LOCK`, 
 
 All are now unsigned. `YEAR()` is narrower than a `BIGINT`, so that `COALESCE(YEAR(d), 0)` stays an integer, as in MySQL.
 
-A stored expression is bound with both types, and writes and migrations below group version 3 evaluate the signed one. So does an expression with a constant that overflows
-while it is bound, whose table could otherwise not be read. Stored values stay. A row that an earlier release accepted under a `CHECK` with a negative difference can be updated only with a valid value.
+**Open.** In a generated column or `CHECK`, `YEAR()` stays signed. Commit c94c5df7 made it unsigned there from group version 3, and that part was undone: at the end of a rolling upgrade,
+an existing `CHECK (YEAR(d) - 2000 < 50)` began to reject dates before 2000, and a migration could not convert such rows of a generated column. That is worse than accepting an exact negative
+difference. Changing only new tables needs a version in each stored expression, and a dump of an old table would then not load.
 
 `MysqlDifferenceTest.treatsYearOfDateAsUnsigned` and `signedness.sql` in `RecordedStatementTest` show the fix. `StoredYearUpgradeTest` and
-`StoredExpressionTest.keepsYearSignedInMigrationsOfVersion2` show both versions.
+`StoredExpressionTest.keepsYearSignedInMigrations` show that stored expressions keep their results; `rejectsNegativeDifferenceInNewTable` is the expected failure.

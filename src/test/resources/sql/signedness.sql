@@ -40,7 +40,5 @@ CREATE TABLE g (d DATE, n INT AS (YEAR(d) - 2000) STORED)
 --> ok 0
 INSERT INTO g (d) VALUES ('2020-01-01')
 --> ok 1
-INSERT INTO g (d) VALUES ('1970-01-01')
---> error 1690
 SELECT n FROM g
 --> (20) [INT]

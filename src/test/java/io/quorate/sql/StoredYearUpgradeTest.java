@@ -3,10 +3,11 @@ package io.quorate.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.store.GroupVersion;
+import io.quorate.testing.ExpectedFailure;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** In a stored expression, the result of YEAR is signed below group version 3. */
+/** In a stored expression, the result of YEAR stays signed, so that an upgrade rejects no write. */
 class StoredYearUpgradeTest extends EngineTestBase {
     @BeforeEach
     void raiseToVersion2() {
@@ -16,7 +17,7 @@ class StoredYearUpgradeTest extends EngineTestBase {
     }
 
     @Test
-    void rejectsNegativeDifferenceOnlyInWritesOfVersion3() {
+    void acceptsNegativeDifferenceAfterUpgrade() {
         first.executeAll(
                 "CREATE TABLE u (id INT PRIMARY KEY, d DATE, n INT AS (YEAR(d) - 2000))",
                 "CREATE TABLE v (d DATE CHECK (YEAR(d) - 2000 < 50))",
@@ -25,10 +26,20 @@ class StoredYearUpgradeTest extends EngineTestBase {
         engine.raiseGroupVersion();
 
         assertThat(first.execute("INSERT INTO u (id, d) VALUES (2, '1970-01-01')"))
-                .isEqualTo("error 1690");
-        assertThat(first.execute("INSERT INTO v VALUES ('1970-01-01')")).isEqualTo("error 3819");
-        assertThat(first.execute("UPDATE u SET id = 3")).isEqualTo("ok 1");
-        assertThat(first.execute("SELECT id, n FROM u")).isEqualTo("3|-30");
+                .isEqualTo("ok 1");
+        assertThat(first.execute("INSERT INTO v VALUES ('1970-01-01')")).isEqualTo("ok 1");
+        assertThat(first.execute("UPDATE u SET id = 3 WHERE id = 1")).isEqualTo("ok 1");
+        assertThat(first.execute("SELECT id, n FROM u")).isEqualTo("2|-30; 3|-30");
+    }
+
+    @Test
+    void rejectsNegativeDifferenceInNewTable() {
+        engine.raiseGroupVersion();
+        first.executeAll("CREATE TABLE u (d DATE, n INT AS (YEAR(d) - 2000))");
+        String reply = first.execute("INSERT INTO u (d) VALUES ('1970-01-01')");
+
+        ExpectedFailure.assertStillFails(
+                "bug-year-is-signed", () -> assertThat(reply).isEqualTo("error 1690"));
     }
 
     @Test

@@ -24,11 +24,6 @@ public interface EvaluationContext {
         return false;
     }
 
-    /** Returns whether stored expressions are evaluated as bound with {@link Binding#usesVersion2Types}. */
-    default boolean usesVersion2StoredTypes() {
-        return usesVersion2Results();
-    }
-
     Instant getStartTime();
 
     boolean hasSqlMode(SqlMode mode);

@@ -207,11 +207,6 @@ final class Execution implements ExecutionContext, StatementContext {
     }
 
     @Override
-    public boolean usesVersion2StoredTypes() {
-        return !session.services.store.getGroupVersion().isAtLeast(GroupVersion.V3);
-    }
-
-    @Override
     public Instant getStartTime() {
         if (startTime == null) {
             startTime = Instant.now().truncatedTo(ChronoUnit.MICROS);

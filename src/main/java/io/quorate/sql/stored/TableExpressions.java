@@ -23,7 +23,6 @@ import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The bound generated columns and enforced CHECK constraints of one layout of a table. Thread-safe. */
@@ -35,21 +34,9 @@ public final class TableExpressions {
         Object coerceValue(@Nullable Object value, int position);
     }
 
-    /** One expression, bound with the result types of group version 2 and with the current ones. */
-    private record VersionedExpression(Expression version2, Expression current) {
-        VersionedExpression mapVersions(UnaryOperator<Expression> function) {
-            return new VersionedExpression(function.apply(version2), function.apply(current));
-        }
+    private record GeneratedColumn(int position, BitSet operandPositions, Expression value) {}
 
-        @Nullable
-        Object evaluate(@Nullable Object[] row, EvaluationContext context) {
-            return (context.usesVersion2StoredTypes() ? version2 : current).evaluate(row, context);
-        }
-    }
-
-    private record GeneratedColumn(int position, BitSet operandPositions, VersionedExpression value) {}
-
-    private record Check(String name, VersionedExpression condition) {}
+    private record Check(String name, Expression condition) {}
 
     /** MySQL reports an error in a condition as a violation. These errors say nothing about the row. */
     private static final Set<ErrorCode> UNDECIDED_ERRORS = EnumSet.of(
@@ -87,17 +74,13 @@ public final class TableExpressions {
         StoredExpression expression = column.findExpression().orElseThrow();
         BitSet operandPositions = new BitSet();
         expression.columnIds().forEach(id -> operandPositions.set(table.findColumnPositionById(id)));
+        Expression value = AssignmentConversion.convertSource(bindExpression(expression, table), column.type());
+        TypeKind kind = column.type().kind();
+        boolean parsesDate = kind.isTemporal() && kind != TypeKind.TIME && Types.isStringLike(value.type());
         return new GeneratedColumn(
                 table.findColumnPositionById(column.id()),
                 operandPositions,
-                bindExpression(expression, table).mapVersions(source -> convertSource(source, column)));
-    }
-
-    private static Expression convertSource(Expression source, Column column) {
-        Expression value = AssignmentConversion.convertSource(source, column.type());
-        TypeKind kind = column.type().kind();
-        boolean parsesDate = kind.isTemporal() && kind != TypeKind.TIME && Types.isStringLike(value.type());
-        return parsesDate ? value.mapValue(value.type(), TableExpressions::checkDateOperand) : value;
+                parsesDate ? value.mapValue(value.type(), TableExpressions::checkDateOperand) : value);
     }
 
     private static Object checkDateOperand(Object string, EvaluationContext context) {
@@ -105,23 +88,12 @@ public final class TableExpressions {
         return string;
     }
 
-    private static VersionedExpression bindExpression(StoredExpression expression, TableDefinition table) {
-        Node syntax = StatementParser.parseExpression(expression.text());
-        Expression version2 = bindSyntax(syntax, table);
-        try {
-            return new VersionedExpression(version2, bindSyntax(syntax, table, false));
-        } catch (SqlException _) {
-            // Binding evaluates constants, and the table must open even if one overflows only with the current types.
-            return new VersionedExpression(version2, version2);
-        }
+    private static Expression bindExpression(StoredExpression expression, TableDefinition table) {
+        return bindSyntax(StatementParser.parseExpression(expression.text()), table);
     }
 
     /** Binds an expression that refers only to columns of {@code table}. */
     static Expression bindSyntax(Node syntax, TableDefinition table) {
-        return bindSyntax(syntax, table, true);
-    }
-
-    private static Expression bindSyntax(Node syntax, TableDefinition table, boolean usesVersion2Types) {
         ExpressionBinder.Resolver resolver = (node, _) -> {
             int position = table.findColumnPosition(((Node.ColumnName) node).name());
             Column column = table.columns().get(position);
@@ -129,9 +101,7 @@ public final class TableExpressions {
         };
         // A definition must also bind on the nodes of earlier releases.
         return new ExpressionBinder(
-                        new Binding(BoundedContext.createSingleUse(ConversionVersion.V2), usesVersion2Types),
-                        false,
-                        resolver)
+                        new Binding(BoundedContext.createSingleUse(ConversionVersion.V2), true), false, resolver)
                 .bindNode(syntax);
     }
 

@@ -15,11 +15,6 @@ record WriteContext(EvaluationContext statement) implements SessionlessContext {
     }
 
     @Override
-    public boolean usesVersion2StoredTypes() {
-        return statement.usesVersion2StoredTypes();
-    }
-
-    @Override
     public void addWarning(SqlException condition) {
         statement.addWarning(condition);
     }

@@ -152,20 +152,17 @@ class StoredExpressionTest {
         assertThat(new RowCodec(target).decodeRow(converted.toByteArray())[2]).isEqualTo(Text.of(expectedText));
     }
 
-    @Test
-    void keepsYearSignedInMigrationsOfVersion2() {
+    @ParameterizedTest
+    @CsvSource({"V2", "V3"})
+    void keepsYearSignedInMigrations(ConversionVersion version) {
         TableDefinition source = createTable("d DATE");
         TableDefinition target = alterTable(source, "ADD n INT AS (YEAR(d) - 2000)");
         byte[] row = new RowCodec(source).encodeRow(new Object[] {1L, LocalDate.EPOCH});
         ByteWriter converted = new ByteWriter();
-        Consumer<ConversionVersion> converter =
-                version -> new RowConverter(source, target, ZoneOffset.UTC, version, null)
-                        .convertRow(row, 0, row.length, converted);
 
-        converter.accept(ConversionVersion.V2);
+        new RowConverter(source, target, ZoneOffset.UTC, version, null).convertRow(row, 0, row.length, converted);
+
         assertThat(new RowCodec(target).decodeRow(converted.toByteArray())[2]).isEqualTo(-30L);
-        assertThatThrownBy(() -> converter.accept(ConversionVersion.V3))
-                .hasMessageContaining("BIGINT UNSIGNED value is out of range");
     }
 
     private static LongPredicate createFitTest(String actions) {
