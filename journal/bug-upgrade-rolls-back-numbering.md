@@ -6,7 +6,7 @@ being numbered. The migration ended as `rolled_back` with error 1235, although t
 A migration is queued until its numbering ends, so the upgraded primary planned it, and the planner refuses that change below version 3.
 Only a running plan waited for the version.
 
-`MigrationDriver` now asks the planner first, and keeps such a migration queued with a wait reason. A submission that is planned at once
+`MigrationDriver` now keeps such a migration queued with a wait reason. A submission that is planned at once
 still gets 1235. One that queues behind another migration now waits, and delays the later ones of its table, until the upgrade ends or it is cancelled.
 
 `MigrationStartTest.delaysTheNumbering` shows it, and failed without the fix.

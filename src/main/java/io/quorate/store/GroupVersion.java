@@ -21,6 +21,8 @@ public enum GroupVersion {
 
     public static final GroupVersion LATEST = V3;
 
+    private static final String REFUSAL_SUFFIX = "; upgrade every node of the group";
+
     private final int number;
 
     GroupVersion(int number) {
@@ -56,9 +58,14 @@ public enum GroupVersion {
         if (!isAtLeast(required)) {
             throw new SqlException(
                     ErrorCode.NOT_SUPPORTED,
-                    "%s needs group version=%d, current version=%d; upgrade every node of the group"
-                            .formatted(feature, required.number, number));
+                    "%s needs group version=%d, current version=%d%s"
+                            .formatted(feature, required.number, number, REFUSAL_SUFFIX));
         }
+    }
+
+    /** Returns whether {@link #requireAtLeast} has thrown {@code error}. */
+    public static boolean isVersionRefusal(SqlException error) {
+        return error.getCode() == ErrorCode.NOT_SUPPORTED && error.getMessage().endsWith(REFUSAL_SUFFIX);
     }
 
     /** Throws error 1235 unless every node of a group at this version can read the definition {@code table}. */

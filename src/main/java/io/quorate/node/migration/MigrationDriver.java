@@ -174,15 +174,18 @@ final class MigrationDriver {
         try {
             waitReason = findStartWaitReason(migration);
             if (waitReason != null || mustWaitForSpace(migration)) {
-                return new CompletableFuture<Boolean>()
-                        .completeOnTimeout(
-                                true, MigrationSubmitter.SPACE_POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+                return delayStart();
             }
             MigrationPlan plan = services.planner().planStart(migration.spec(), Instant.now());
             return plan.usesRowNumbers() && numbering == null
                     ? startNumbering(migration, plan)
                     : commitEntry(new MigrationEntry.Start(migration.getId(), plan));
         } catch (SqlException e) {
+            if (GroupVersion.isVersionRefusal(e)) {
+                // An earlier release may have accepted the migration, which must survive the rolling upgrade.
+                waitReason = e.getMessage();
+                return delayStart();
+            }
             return rollBack(migration, e.getCode(), e.getMessage());
         } catch (RuntimeException e) {
             LOG.error("cannot plan migration {}", migration.getId(), e);
@@ -190,11 +193,13 @@ final class MigrationDriver {
         }
     }
 
+    private static CompletableFuture<?> delayStart() {
+        return new CompletableFuture<Boolean>()
+                .completeOnTimeout(true, MigrationSubmitter.SPACE_POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
     private @Nullable String findStartWaitReason(Migration migration) {
         MigrationPlanner planner = services.planner();
-        if (planner.isAwaitingVersion3(migration.spec())) {
-            return "this change starts at group version=3; upgrade every node of the group";
-        }
         // The start of a numbering holds writes and aborts transactions.
         return migration.controls().paused()
                         && planner.planChange(migration.spec(), Instant.now()).usesRowNumbers()

@@ -66,9 +66,15 @@ final class MigrationPlanner {
                 waitOnConflict);
     }
 
-    /** Like {@link #planChange}, and also refuses a build that does not fit on the disks of a majority. */
+    /**
+     * Like {@link #planChange}, and also refuses a numbering that needs a later group version, and a build
+     * that does not fit on the disks of a majority.
+     */
     MigrationPlan planStart(MigrationSpec spec, Instant time) {
         MigrationPlan plan = planChange(spec, time);
+        if (plan.usesRowNumbers()) {
+            planNumbering(plan);
+        }
         findDiskShortage(estimateBuild(plan, spec, 0)).ifPresent(shortage -> {
             throw new SqlException(ErrorCode.DISK_FULL, "cannot start migration " + spec.id() + ": " + shortage);
         });
@@ -80,12 +86,6 @@ final class MigrationPlanner {
         return store.hasRecentDrop(SPACE_REPORT_DELAY)
                 && findDiskShortage(estimateBuild(planChange(spec, Instant.now()), spec, 0))
                         .isPresent();
-    }
-
-    /** Returns whether {@link #planChange} refuses the change only until the group has version 3. */
-    boolean isAwaitingVersion3(MigrationSpec spec) {
-        return !store.getGroupVersion().isAtLeast(GroupVersion.V3)
-                && planLayout(spec, Instant.now()).mayDamageTable();
     }
 
     MigrationPlan planChange(MigrationSpec spec, Instant time) {

@@ -7,6 +7,7 @@ import io.quorate.migration.Controls;
 import io.quorate.migration.LocalBuilds;
 import io.quorate.migration.Migration;
 import io.quorate.migration.MigrationEntry;
+import io.quorate.migration.MigrationPlan;
 import io.quorate.migration.MigrationSpec;
 import io.quorate.migration.StoredMigrations;
 import io.quorate.migration.cutover.CutOverGuard;
@@ -32,30 +33,97 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks the primary's steps before the build of a queued migration. */
 class MigrationStartTest {
+    private static final String ADD_NUMBER = "ADD number BIGINT AUTO_INCREMENT UNIQUE";
+
     @TempDir
     Path directory;
 
     @ParameterizedTest
     @CsvSource({"V2, false, group version=3", "V3, true, paused"})
     void delaysTheNumbering(GroupVersion groupVersion, boolean isPaused, String expectedReason) {
-        try (StoreFixture fixture = new StoreFixture(directory.resolve("store"));
-                LocalBuilds builds =
-                        new LocalBuilds(fixture.getStore(), null, new Pacer(), directory.resolve("builds"), () -> {})) {
+        try (Primary primary = new Primary(directory)) {
+            primary.fixture.applyPayload(groupVersion.encodeEntry());
+            MigrationSpec spec =
+                    primary.createSpec("DROP PRIMARY KEY, MODIFY id BIGINT, ADD number INT AUTO_INCREMENT PRIMARY KEY");
+
+            primary.assertStartWaits(spec, new Controls(isPaused, 0, false), expectedReason);
+        }
+    }
+
+    @Test
+    void delaysANumberingThatVersion1HasBegun() {
+        try (Primary primary = new Primary(directory)) {
+            primary.beginVersion1Numbering();
+
+            primary.assertStartWaits(primary.createSpec(ADD_NUMBER), Controls.DEFAULT, "group version=2");
+        }
+    }
+
+    @Test
+    void refusesANewNumberingThatMustResetTheCounterAtVersion1() {
+        try (Primary primary = new Primary(directory)) {
+            primary.beginVersion1Numbering();
+
+            assertThatThrownBy(() -> primary.planner.planStart(primary.createSpec(ADD_NUMBER), Instant.EPOCH))
+                    .isInstanceOf(SqlException.class)
+                    .hasMessageContaining("needs group version=2");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "MODIFY id BIGINT AUTO_INCREMENT, AUTO_INCREMENT = 5",
+                "ADD amount INT UNSIGNED CHECK (amount >= 0)"
+            })
+    void delaysAQueuedChangeThatNeedsVersion2(String clauses) {
+        try (Primary primary = new Primary(directory)) {
+            primary.completeMetadataChange(primary.fixture.getTable());
+
+            primary.assertStartWaits(primary.createSpec(clauses), Controls.DEFAULT, "group version=2");
+        }
+    }
+
+    /** The migration services of a primary, initially at group version 1. */
+    private static final class Primary implements AutoCloseable {
+        private final StoreFixture fixture;
+        private final LocalBuilds builds;
+        private final StoredMigrations stored;
+        private final MigrationPlanner planner;
+
+        Primary(Path directory) {
+            fixture = new StoreFixture(directory.resolve("store"));
             Store store = fixture.getStore();
-            fixture.applyPayload(groupVersion.encodeEntry());
-            StoredMigrations stored = StoredMigrations.register(store, builds, _ -> {});
-            MigrationPlanner planner = new MigrationPlanner(store, stored::getMigrations, null, builds);
-            MigrationSpec spec = planner.createSpec(
-                    "m1",
-                    "shop",
-                    "ALTER TABLE items DROP PRIMARY KEY, MODIFY id BIGINT, ADD number INT AUTO_INCREMENT PRIMARY KEY",
-                    false);
-            fixture.applyPayload(
-                    new MigrationEntry.Submit(spec, new Controls(isPaused, 0, false), Instant.EPOCH, null).encode());
-            Migration migration = stored.getMigrations().findById("m1").orElseThrow();
+            builds = new LocalBuilds(store, null, new Pacer(), directory.resolve("builds"), () -> {});
+            stored = StoredMigrations.register(store, builds, _ -> {});
+            planner = new MigrationPlanner(store, stored::getMigrations, null, builds);
+        }
+
+        MigrationSpec createSpec(String clauses) {
+            return planner.createSpec("m1", "shop", "ALTER TABLE items " + clauses, false);
+        }
+
+        /** Release 0.1.0 does not name the migration in the row number column. */
+        void beginVersion1Numbering() {
+            completeMetadataChange(RowNumberColumn.addTo(fixture.getTable(), ""));
+        }
+
+        /** Also raises the table's counter to 100. */
+        void completeMetadataChange(TableDefinition target) {
+            long layoutVersion = fixture.getStore().getCatalog().getLayoutVersion(target.id());
+            MigrationPlan plan = new MigrationPlan(layoutVersion, fixture.getTable(), target, 100);
+            MigrationSpec spec = planner.createSpec("m0", "shop", "ALTER TABLE items AUTO_INCREMENT = 100", false);
+            fixture.applyPayload(new MigrationEntry.Submit(spec, Controls.DEFAULT, Instant.EPOCH, plan).encode());
+            assertThat(fixture.getStore().getNextAutoIncrement(target.id())).isEqualTo(100);
+        }
+
+        void assertStartWaits(MigrationSpec spec, Controls controls, String expectedReason) {
+            fixture.applyPayload(new MigrationEntry.Submit(spec, controls, Instant.EPOCH, null).encode());
+            Migration migration = stored.getMigrations().findById(spec.id()).orElseThrow();
             Replica replica = (Replica) Proxy.newProxyInstance(
                     getClass().getClassLoader(), new Class<?>[] {Replica.class}, (_, _, _) -> new NodeId("n1"));
             // Without a committer, any attempt to start or roll back throws.
@@ -69,6 +137,12 @@ class MigrationStartTest {
             driver.advanceMigration(migration);
 
             assertThat(driver.getWaitReason()).contains(expectedReason);
+        }
+
+        @Override
+        public void close() {
+            builds.close();
+            fixture.close();
         }
     }
 
