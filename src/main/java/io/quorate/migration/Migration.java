@@ -11,7 +11,8 @@ import java.util.stream.Stream;
  *
  * @param attempt 1 at the submission, and one more after each retry
  * @param attemptIndex the index of the entry that submitted or last retried it
- * @param wasPostponed whether it was submitted with a postponed cut-over; false before group version 2
+ * @param wasPostponed whether it was submitted with a postponed cut-over. For a submission at group version 1, only
+ *     a control at version 3 or later sets it
  * @param attachedIds the ids of the routed statements that have attached to it
  */
 public record Migration(
@@ -54,6 +55,12 @@ public record Migration(
 
     Migration withControls(Controls newControls) {
         return new Migration(spec, attempt, attemptIndex, submittedAt, newControls, stage, wasPostponed, attachedIds);
+    }
+
+    /** Only a submission postpones the cut-over, so {@code controls} imply {@code wasPostponed} until it is allowed. */
+    Migration withRecordedPostponement() {
+        boolean postponed = wasPostponed || controls.postponeCutOver();
+        return new Migration(spec, attempt, attemptIndex, submittedAt, controls, stage, postponed, attachedIds);
     }
 
     Migration withAttachedId(String id) {

@@ -184,6 +184,9 @@ public final class MigrationStateMachine {
             return;
         }
         checkUnfinished(operation, migration);
+        if (environment.getGroupVersion().isAtLeast(GroupVersion.V3)) {
+            migration = migration.withRecordedPostponement();
+        }
         Controls controls = migration.controls().applyAction(control.action(), control.maxRowsPerSecond());
         saveMigration(migration.withControls(controls));
         if (migration.stage() instanceof Stage.Running running) {

@@ -49,6 +49,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the state machine and real builds on one store. The test thread is the apply thread. */
@@ -455,6 +456,23 @@ class StoredMigrationsTest implements ApplyExecutor {
         ExpectedFailure.assertStillFails(
                 "bug-rollback-keeps-row-number-column",
                 () -> assertThat(RowNumberColumn.findIn(fixture.getTable())).isEmpty());
+    }
+
+    /** Below version 3, the record must equal that of a member that runs an earlier release. */
+    @ParameterizedTest
+    @CsvSource({"V1, true, false", "V2, true, false", "V3, true, true", "V3, false, false"})
+    void recordsThePostponementOfAVersion1MigrationAtItsCompletion(
+            GroupVersion groupVersion, boolean isPostponed, boolean expectedPostponement) {
+        applyEntry(new Submit(createSpec("m1"), new Controls(false, 0, isPostponed), TIME, null));
+        fixture.applyPayload(groupVersion.encodeEntry());
+
+        applyEntry(new MigrationEntry.Control("m1", Controls.Action.COMPLETE, 0));
+        applyEntry(new MigrationEntry.Control("m1", Controls.Action.COMPLETE, 0));
+        flushAndRestart();
+
+        Migration migration = stored.getMigrations().findById("m1").orElseThrow();
+        assertThat(migration.controls().postponeCutOver()).isFalse();
+        assertThat(migration.wasPostponed()).isEqualTo(expectedPostponement);
     }
 
     private void submitReadyRewrite() {
