@@ -25,6 +25,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Watches every member of one group and publishes a {@link RoutingTable} each tick, and at once when the primary
  * changes or a node disconnects. Its package-private methods are thread-safe; the rest runs on one event loop.
+ *
+ * <p>It also watches the nodes of the cluster file that are no members, because they may hold a later recovery or restore.
  */
 final class GroupMonitor {
     private static final Logger LOG = LoggerFactory.getLogger(GroupMonitor.class);
@@ -46,6 +48,8 @@ final class GroupMonitor {
     private final PermitQueue primaryReads = new PermitQueue(MAX_PRIMARY_READS);
     private final MemoryPool heldMemory;
     private Map<String, String> memberDescriptors = Map.of();
+    private Map<String, String> clusterFileDescriptors = Map.of();
+    private boolean primaryPublished;
     private volatile RoutingTable table = RoutingTable.createEmpty();
 
     GroupMonitor(String name, RouterContext router, EventLoop eventLoop) {
@@ -71,9 +75,11 @@ final class GroupMonitor {
                 .collect(Collectors.toMap(
                         NodeConfig::id, node -> GroupMember.fromConfig(node).encodeDescriptor()));
         eventLoop.execute(() -> {
+            clusterFileDescriptors = descriptors;
             if (state.findPrimary() == null) {
                 setMembers(descriptors);
             }
+            updateWatchers();
         });
     }
 
@@ -116,21 +122,45 @@ final class GroupMonitor {
         if (descriptors.isEmpty() || descriptors.equals(memberDescriptors)) {
             return;
         }
-        memberDescriptors.forEach((id, descriptor) -> {
-            if (!descriptor.equals(descriptors.get(id))) {
-                requireNonNull(watchers.remove(id)).closeStream();
+        memberDescriptors.keySet().stream()
+                .filter(id -> !descriptors.containsKey(id))
+                .forEach(state::removeReport);
+        memberDescriptors = descriptors;
+        updateWatchers();
+    }
+
+    private void updateWatchers() {
+        Map<String, String> descriptors = new HashMap<>(clusterFileDescriptors);
+        descriptors.putAll(memberDescriptors);
+        Map.copyOf(watchers).forEach((id, watcher) -> {
+            if (!watcher.descriptor.equals(descriptors.get(id))) {
+                watchers.remove(id);
+                watcher.closeStream();
             }
         });
-        descriptors.forEach((id, descriptor) -> watchers.computeIfAbsent(
-                        id, _ -> new MemberWatcher(GroupMember.decodeDescriptor(id, descriptor, true)))
-                .connectIfNeeded());
-        memberDescriptors = descriptors;
+        descriptors.keySet().removeAll(watchers.keySet());
+        descriptors.forEach((id, descriptor) -> {
+            MemberWatcher watcher = new MemberWatcher(id, descriptor);
+            watchers.put(id, watcher);
+            watcher.connectIfNeeded();
+        });
+    }
+
+    /** Returns whether the first primary may belong to a group that a node without a report has replaced. */
+    private boolean isAwaitingNonMembers() {
+        return !primaryPublished
+                && state.isRecoveredOrRestored()
+                && watchers.values().stream().anyMatch(watcher -> !watcher.isMember() && !watcher.firstAttemptEnded);
     }
 
     private void publishTable() {
+        if (isAwaitingNonMembers()) {
+            return;
+        }
         RoutingTable previous = table;
-        RoutingTable next = state.createTable(watchers.size());
+        RoutingTable next = state.createTable(memberDescriptors.size());
         table = next;
+        primaryPublished |= next.primary() != null;
         boolean primaryChanged = !Objects.equals(previous.primary(), next.primary());
         if (primaryChanged
                 || !previous.reachableNodeIds().equals(next.reachableNodeIds())
@@ -144,13 +174,38 @@ final class GroupMonitor {
     }
 
     private final class MemberWatcher implements NodeStream.Listener {
+        private final String descriptor;
         private final GroupMember member;
         private @Nullable NodeStream stream;
         private int silentTicks;
         private boolean failureLogged;
 
-        MemberWatcher(GroupMember member) {
-            this.member = member;
+        /** Whether the node has replied, failed or timed out at least once. */
+        private boolean firstAttemptEnded;
+
+        MemberWatcher(String id, String descriptor) {
+            this.descriptor = descriptor;
+            member = GroupMember.decodeDescriptor(id, descriptor, true);
+        }
+
+        boolean isMember() {
+            return memberDescriptors.containsKey(member.id());
+        }
+
+        /** Epoch ranges depend on clocks, so a group that is in use is never left for a smaller one of non-members. */
+        private boolean replacesMembers(NodeState reported) {
+            return state.isSuccessorPrimary(reported)
+                    && reported.members().containsKey(member.id())
+                    && (!primaryPublished || reported.members().size() >= memberDescriptors.size());
+        }
+
+        /** A sole member that is not the primary may have retired, and names no other node to watch. */
+        private boolean hasCurrentMembership(NodeState reported) {
+            Route primary = state.findPrimary();
+            return reported.writableEpoch() != 0
+                    ? primary != null && primary.nodeId().equals(member.id())
+                    : reported.appliedIndex() == state.getCommittedIndex()
+                            && reported.members().size() > 1;
         }
 
         /** Also replaces a silent connection, whose TCP retransmission backoff could outlast a partition. */
@@ -168,6 +223,7 @@ final class GroupMonitor {
             if (stream != null) {
                 stream.close();
                 stream = null;
+                firstAttemptEnded = true;
                 state.removeReport(member.id());
             }
         }
@@ -177,9 +233,13 @@ final class GroupMonitor {
             NodeState reported = (NodeState) message;
             silentTicks = 0;
             failureLogged = false;
+            firstAttemptEnded = true;
+            if (!isMember() && !replacesMembers(reported)) {
+                return;
+            }
             InetSocketAddress address = requireNonNull(stream).getRoute().address();
             state.recordReport(new Route(member.id(), member.zone(), address, reported.writableEpoch()), reported);
-            if (reported.writableEpoch() != 0 || reported.appliedIndex() == state.getCommittedIndex()) {
+            if (hasCurrentMembership(reported)) {
                 setMembers(reported.members());
             }
             if (!Objects.equals(state.findPrimary(), table.primary())) {

@@ -1,6 +1,9 @@
 package io.quorate.router;
 
+import static io.quorate.cluster.admin.NodeStatus.computeEpochRange;
+
 import io.quorate.mysql.relay.RelayMessage.NodeState;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -32,10 +35,19 @@ final class GroupState {
     private final long[] committedIndexHistory = new long[MAX_LAG_TICKS];
     private long committedIndex;
     private long highestEpoch;
+
+    /** The last value of {@code highestEpoch} other than 0. */
+    private long lastPrimaryEpoch;
+
     private long tick;
     private long lastPrimaryTick;
 
     void recordReport(Route route, NodeState state) {
+        if (isSuccessorPrimary(state)) {
+            // The log indexes of the replaced group may be higher than its successor's.
+            committedIndex = 0;
+            Arrays.fill(committedIndexHistory, 0);
+        }
         // A replica that is cut off from the primary reports no lag of its own.
         boolean lagging = state.applyLagMillis() > MAX_LAG_TICKS * NodeState.INTERVAL.toMillis()
                 || state.appliedIndex() < committedIndexHistory[getHistoryIndex()];
@@ -52,8 +64,23 @@ final class GroupState {
                         tick,
                         lagging ? tick + MAX_LAG_TICKS : currentFromTick,
                         state.servingReads() ? slowStartTick : tick));
+        if (route.isPrimary() && computeEpochRange(route.epoch()) < computeEpochRange(highestEpoch)) {
+            return;
+        }
         committedIndex = Math.max(committedIndex, state.appliedIndex());
         highestEpoch = Math.max(highestEpoch, state.writableEpoch());
+        if (route.isPrimary()) {
+            lastPrimaryEpoch = highestEpoch;
+        }
+    }
+
+    /** Returns whether {@code state} is that of a primary of a later recovery or restore than the last primary's. */
+    boolean isSuccessorPrimary(NodeState state) {
+        return computeEpochRange(state.writableEpoch()) > computeEpochRange(lastPrimaryEpoch);
+    }
+
+    boolean isRecoveredOrRestored() {
+        return computeEpochRange(lastPrimaryEpoch) > 0;
     }
 
     void removeReport(String nodeId) {

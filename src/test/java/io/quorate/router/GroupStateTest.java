@@ -59,6 +59,19 @@ class GroupStateTest {
     }
 
     @Test
+    void ignoresLogIndexOfReplacedGroup() {
+        runTicks(GroupState.MAX_LAG_TICKS, () -> sendReport("a1", 1_000_002, 900));
+        Route primary = sendReport("b1", 2_000_001, 10);
+        sendReport("a1", 1_000_002, 900);
+        Route replica = sendReport("c1", 0, 10);
+
+        RoutingTable table = state.createTable(MEMBER_COUNT);
+        assertThat(table.primary()).isEqualTo(primary);
+        assertThat(table.committedIndex()).isEqualTo(10);
+        assertThat(table.replicas()).containsExactly(replica);
+    }
+
+    @Test
     void dropsSilentReplica() {
         Route silent = sendReport("a1", 0, 0);
         RoutingTable table = runTicks(GroupState.SILENCE_TIMEOUT_TICKS + 1, () -> sendReport("b1", 0, 0));

@@ -115,6 +115,11 @@ public record NodeStatus(
         return state == State.RUNNING;
     }
 
+    /** Returns a number that is 0 for the epochs of a new group, and higher after each restore or recovery. */
+    public static long computeEpochRange(long epoch) {
+        return epoch / FIRST_RESTORED_EPOCH;
+    }
+
     /** Returns a value that changes with each restore or recovery of the group, and is null before the first. */
     public @Nullable String getRestoreId() {
         return epoch < FIRST_RESTORED_EPOCH ? null : groupId;
