@@ -77,8 +77,13 @@ abstract class MembershipCommand extends ClusterCommand {
                                 .formatted(node.id(), node.httpAddress())));
         if (status.groupId() != null && !status.groupId().equals(primary.groupId())) {
             throw OperationException.ofRefusal(
-                    "node %s holds the data of another group identity; stop it, move its data directory away and start it"
-                            .formatted(node.id()));
+                    "node %s holds the data of another group identity; %sstop it, move its data directory away and start it"
+                            .formatted(
+                                    node.id(),
+                                    status.isServing()
+                                            ? "it serves that data, so compare it with that of " + primary.id()
+                                                    + "; if it is outdated, "
+                                            : ""));
         }
     }
 

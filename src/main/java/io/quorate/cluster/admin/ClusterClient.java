@@ -75,18 +75,19 @@ public final class ClusterClient implements AutoCloseable {
         List<GroupMember> previous = knownMembers.getOrDefault(group.name(), configured);
         Map<String, NodeView> replies = new HashMap<>();
         readMissingNodes(Stream.concat(previous.stream(), configured.stream()).toList(), replies, deadline);
-        List<GroupMember> members = replies.values().stream()
+        List<NodeStatus> statuses = replies.values().stream()
                 .map(NodeView::status)
                 .filter(Objects::nonNull)
                 .filter(status -> !status.members().isEmpty())
+                .toList();
+        Optional<NodeStatus> newest = statuses.stream()
                 .max(Comparator.comparingLong(NodeStatus::epoch)
                         .thenComparingLong(NodeStatus::commitIndex)
-                        .thenComparing(NodeStatus::isWritable))
-                .map(NodeStatus::members)
-                .orElse(previous);
+                        .thenComparing(NodeStatus::isWritable));
+        List<GroupMember> members = newest.map(NodeStatus::members).orElse(previous);
         knownMembers.put(group.name(), members);
         readMissingNodes(members, replies, startStatusDeadline(STATUS_TIMEOUT));
-        return new GroupView(
+        GroupView view = new GroupView(
                 group.name(),
                 members.stream()
                         .map(member -> {
@@ -94,7 +95,19 @@ public final class ClusterClient implements AutoCloseable {
                             return new NodeView(member, reply.status(), reply.error());
                         })
                         .toList(),
-                findMissingMembers(configured, members));
+                findMissingMembers(configured, members),
+                newest.map(status -> findForeignNodeIds(statuses, status)).orElse(List.of()));
+        // The primary of a replaced group may stay writable, so locatePrimary would keep it.
+        view.findPrimary().ifPresent(primary -> knownPrimaries.replace(group.name(), primary.httpAddress()));
+        return view;
+    }
+
+    private static List<String> findForeignNodeIds(List<NodeStatus> statuses, NodeStatus newest) {
+        return statuses.stream()
+                .filter(status -> status.isServing() && !Objects.equals(status.groupId(), newest.groupId()))
+                .map(NodeStatus::id)
+                .sorted()
+                .toList();
     }
 
     private static List<String> findMissingMembers(List<GroupMember> configured, List<GroupMember> members) {

@@ -13,10 +13,11 @@ import org.jspecify.annotations.Nullable;
  * The members of a group and what each reported at about the same time.
  *
  * @param missingMembers the nodes of the cluster file that are not members, if the group is smaller than the file says
+ * @param foreignNodeIds the nodes that serve under another group identity, as those of an earlier recovery can
  */
-public record GroupView(String name, List<NodeView> nodes, List<String> missingMembers) {
+public record GroupView(String name, List<NodeView> nodes, List<String> missingMembers, List<String> foreignNodeIds) {
     public GroupView(String name, List<NodeView> nodes) {
-        this(name, nodes, List.of());
+        this(name, nodes, List.of(), List.of());
     }
 
     /** A member with either its {@code status} or the {@code error} that prevented reading it. */

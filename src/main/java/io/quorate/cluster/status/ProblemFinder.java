@@ -71,7 +71,15 @@ final class ProblemFinder {
     }
 
     private void checkMembership() {
-        if (!view.missingMembers().isEmpty()) {
+        // If every member is stale, they may have retired, and the missing members may hold the current data.
+        boolean allStale =
+                view.listVoterStatuses(Trust.STALE).size() == view.listVoters().size();
+        if (!view.foreignNodeIds().isEmpty()) {
+            addCriticalProblem(
+                    "nodes=%s serve the data of another recovery or restore, which has a lower epoch; compare the data, stop the outdated nodes and restart the routers"
+                            .formatted(view.foreignNodeIds()),
+                    null);
+        } else if (!view.missingMembers().isEmpty() && !allStale) {
             addGroupWarning(
                     "has fewer members than the cluster file lists: members=%d, failures_tolerated=%d; start the others empty and add them"
                             .formatted(view.nodes().size(), view.countFailuresTolerated()),
