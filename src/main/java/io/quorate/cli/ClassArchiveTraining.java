@@ -73,6 +73,7 @@ public final class ClassArchiveTraining {
     private static Node startNode(LocalCluster cluster, NodeConfig node) {
         return Node.start(new NodeOptions(
                 node,
+                cluster.getConfig().getGroup(node.group()),
                 cluster.getCredentials(),
                 MemoryProfile.SMALL,
                 new NodeMemory(NodeMemory.MIN_BUDGET_BYTES),

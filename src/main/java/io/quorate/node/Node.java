@@ -23,6 +23,7 @@ import io.quorate.node.admin.AdminService;
 import io.quorate.node.admin.DrainMarker;
 import io.quorate.node.admin.ImportEndpoints;
 import io.quorate.node.admin.RecoveryEndpoints;
+import io.quorate.node.admin.SuccessorMonitor;
 import io.quorate.node.admin.TrafficMonitor;
 import io.quorate.node.check.CheckContext;
 import io.quorate.node.check.CheckService;
@@ -217,6 +218,7 @@ public final class Node implements AutoCloseable {
                 "move keyspaces", KEYSPACE_MOVE_INTERVAL, new KeyspaceMover(store, applyLoop)::runRound));
         migrations.start();
         resources.register(imports);
+        resources.register(SuccessorMonitor.start(options.group(), options.credentials(), driver.getReplica()));
         startSqlListener(engine, accounts, routes);
         startAdminServer(routes, checks, migrations, disk, imports);
         if (options.memoryProfile() == MemoryProfile.STANDARD) {

@@ -1,6 +1,7 @@
 package io.quorate.node;
 
 import io.quorate.cluster.ByteSize;
+import io.quorate.cluster.GroupConfig;
 import io.quorate.cluster.MemoryProfile;
 import io.quorate.cluster.NodeConfig;
 import io.quorate.cluster.NodeMemory;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** What a node is started with. */
 public record NodeOptions(
         NodeConfig config,
+        GroupConfig group,
         Credentials credentials,
         MemoryProfile memoryProfile,
         NodeMemory memory,

@@ -1,6 +1,7 @@
 package io.quorate.replication;
 
 import io.quorate.replication.message.Envelope;
+import java.time.Instant;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -93,7 +94,10 @@ public interface ReplicationProtocol {
     OperationResult trustDisk();
 
     /** If no sufficient set is reachable, makes this node the only member of a {@link Succession successor group}. */
-    void recoverGroup(Consumer<OperationResult> callback);
+    void recoverGroup(Instant recoveryTime, Consumer<OperationResult> callback);
+
+    /** Retires this node if {@code primary} accepts writes for a {@link Succession successor} that is larger than its group. */
+    void onObservedPrimary(NodeId primary, long groupId, long epoch, int voterCount);
 
     ReplicationStatus getStatus();
 }

@@ -22,8 +22,8 @@ public final class Succession {
     }
 
     /**
-     * Like {@link #createState}, for a backup of {@code backupEpoch}. The group that it replaces may have had any number
-     * of successors since, so the range is at least the number of seconds up to {@code restoreTime}.
+     * Like {@link #createState}, for a backup or a surviving node of {@code backupEpoch}. Its group may have had any
+     * number of successors since, so the range is at least the number of seconds up to {@code restoreTime}.
      */
     public static DurableState createRestoredState(
             long backupEpoch, Instant restoreTime, LogBase base, RandomGenerator random) {

@@ -49,6 +49,7 @@ public final class NodeCommand {
         protected AutoCloseable startServer(ClusterConfig cluster, Credentials credentials, NodeConfig node) {
             return Node.start(new NodeOptions(
                     node,
+                    cluster.getGroup(node.group()),
                     credentials,
                     cluster.memoryProfile(),
                     NodeMemory.forNode(node, cluster),

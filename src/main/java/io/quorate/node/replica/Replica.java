@@ -57,6 +57,10 @@ public interface Replica {
 
     CompletableFuture<OperationResult> recoverGroup();
 
+    /** Calls {@link io.quorate.replication.ReplicationProtocol#onObservedPrimary}, and returns the status after it. */
+    CompletableFuture<ReplicationStatus> recordObservedPrimary(
+            NodeId primary, long groupId, long epoch, int voterCount);
+
     /** Installs a peer's tables unless apply reaches {@code minimumIndex} first. */
     void requestSnapshot(long minimumIndex);
 

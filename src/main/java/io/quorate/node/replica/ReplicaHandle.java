@@ -12,6 +12,7 @@ import io.quorate.replication.ReplicationProtocol;
 import io.quorate.replication.ReplicationStatus;
 import io.quorate.replication.RoleState;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -122,7 +123,16 @@ final class ReplicaHandle implements Replica, FaultInjection {
 
     @Override
     public CompletableFuture<OperationResult> recoverGroup() {
-        return callProtocol(protocol::recoverGroup);
+        return callProtocol(callback -> protocol.recoverGroup(Instant.now(), callback));
+    }
+
+    @Override
+    public CompletableFuture<ReplicationStatus> recordObservedPrimary(
+            NodeId primary, long groupId, long epoch, int voterCount) {
+        return callProtocol(callback -> {
+            protocol.onObservedPrimary(primary, groupId, epoch, voterCount);
+            callback.accept(protocol.getStatus());
+        });
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.quorate.replication.protocol;
 
+import io.quorate.replication.DurableState;
 import io.quorate.replication.EntryKind;
 import io.quorate.replication.LogBase;
 import io.quorate.replication.LogPosition;
@@ -12,6 +13,7 @@ import io.quorate.replication.Succession;
 import io.quorate.replication.message.Envelope;
 import io.quorate.replication.message.Message.FromPrimary;
 import io.quorate.replication.message.Message.ProbeReply;
+import java.time.Instant;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -21,18 +23,20 @@ final class GroupRecovery {
     private final NodeContext node;
     private @Nullable NodeId successorMember;
     private @Nullable Consumer<OperationResult> pendingRequest;
+    private Instant requestTime = Instant.EPOCH;
     private long requestDeadlineMillis;
 
     GroupRecovery(NodeContext node) {
         this.node = node;
     }
 
-    void submitRequest(Consumer<OperationResult> callback) {
+    void submitRequest(Instant recoveryTime, Consumer<OperationResult> callback) {
         if (pendingRequest != null) {
             callback.accept(OperationResult.ofRefusal("another recovery request is in progress"));
             return;
         }
         pendingRequest = callback;
+        requestTime = recoveryTime;
         // A primary needs two timeouts to step down, and then one to probe.
         requestDeadlineMillis = node.nowMillis + 4L * node.settings.primaryTimeoutMillis();
     }
@@ -84,7 +88,8 @@ final class GroupRecovery {
         Membership membership = Succession.createMembership(node.id, member.descriptor());
         LocalLog log = node.log;
         // The identity changes first: after a crash between these steps, no old member accepts the new entries.
-        log.saveState(Succession.createState(node.getEpoch(), log.getState().base(), node.random));
+        log.saveState(Succession.createRestoredState(
+                node.getEpoch(), requestTime, log.getState().base(), node.random));
         if (node.appliedIndex > log.getLastIndex()) {
             log.reset(new LogBase(new LogPosition(node.getEpoch(), node.appliedIndex), membership));
         } else {
@@ -101,12 +106,25 @@ final class GroupRecovery {
             node.send(sender, new ProbeReply(0, false, node.createReport()));
         }
         // A successor starts on a member. Any other sender may be left over from a group that this one has replaced.
-        if (successorMember != null
-                || !Succession.isSuccessor(envelope.epoch(), node.getEpoch())
-                || node.getMembership().findMember(sender) == null) {
+        return node.getMembership().findMember(sender) != null && retireIfSucceeded(sender, envelope.epoch());
+    }
+
+    /**
+     * Handles a working primary of any group, and returns whether it has retired this node. Epoch ranges depend on clocks,
+     * so the other group must also be the larger one: a single old node never is.
+     */
+    boolean onObservedPrimary(NodeId primary, long groupId, long epoch, int voterCount) {
+        return node.getGroupId() != DurableState.NO_GROUP
+                && groupId != node.getGroupId()
+                && voterCount > node.getMembership().members().size()
+                && retireIfSucceeded(primary, epoch);
+    }
+
+    private boolean retireIfSucceeded(NodeId foreignMember, long foreignEpoch) {
+        if (successorMember != null || !Succession.isSuccessor(foreignEpoch, node.getEpoch())) {
             return false;
         }
-        successorMember = sender;
+        successorMember = foreignMember;
         node.trust.markStale(node.trust.getNonce());
         return true;
     }

@@ -25,6 +25,7 @@ import io.quorate.replication.message.Message.NotMember;
 import io.quorate.replication.message.Message.Probe;
 import io.quorate.replication.message.Message.ProbeReply;
 import io.quorate.replication.message.NodeReport;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -119,10 +120,22 @@ public final class ReplicationEngine implements ReplicationProtocol {
         if (envelope.groupId() == node.getGroupId()) {
             onGroupMessage(sender, envelope);
         } else if (recovery.onForeignMessage(sender, envelope)) {
-            // The cause tells the operator what to do, so it is published even if the role state is unchanged.
-            publishedState = null;
-            transitionTo(ReplicaRole.startProbing(node, recovery.describeRetirement()));
+            publishRetirement();
         }
+    }
+
+    @Override
+    public void onObservedPrimary(NodeId primary, long groupId, long epoch, int voterCount) {
+        if (recovery.onObservedPrimary(primary, groupId, epoch, voterCount)) {
+            publishRetirement();
+            publishExclusion();
+        }
+    }
+
+    private void publishRetirement() {
+        // The cause tells the operator what to do, so it is published even if the role state is unchanged.
+        publishedState = null;
+        transitionTo(ReplicaRole.startProbing(node, recovery.describeRetirement()));
     }
 
     /** Answers probes and gives an empty node its group identity. Neither needs the identities to match. */
@@ -350,8 +363,8 @@ public final class ReplicationEngine implements ReplicationProtocol {
     }
 
     @Override
-    public void recoverGroup(Consumer<OperationResult> callback) {
-        recovery.submitRequest(callback);
+    public void recoverGroup(Instant recoveryTime, Consumer<OperationResult> callback) {
+        recovery.submitRequest(recoveryTime, callback);
     }
 
     @Override

@@ -274,7 +274,7 @@ class DiskFaultScenarioTest extends GroupScenario {
         majority.forEach(Machine::start);
         assertNoPromotion();
 
-        OperationResult result = group.runOperation(n4, (protocol, callback) -> protocol.recoverGroup(callback));
+        OperationResult result = recoverGroup(n4);
 
         assertThat(result.outcome()).isEqualTo(OperationResult.Outcome.REFUSED);
         assertThat(result.detail()).contains("nodes=[n1, n2, n3]", "stop those that have lost their tables");

@@ -3,6 +3,7 @@ package io.quorate.replication.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.replication.OperationResult;
+import java.time.Instant;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.params.Parameter;
@@ -13,6 +14,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 @ParameterizedClass(name = "seed={0}")
 @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
 abstract class GroupScenario {
+    static final Instant RECOVERY_TIME = Instant.parse("2027-01-01T00:00:00Z");
+
     @Parameter
     long seed;
 
@@ -85,5 +88,13 @@ abstract class GroupScenario {
 
     static long getLastIndex(Machine machine) {
         return machine.getStatus().lastPosition().index();
+    }
+
+    OperationResult recoverGroup(Machine source) {
+        return recoverGroup(source, RECOVERY_TIME);
+    }
+
+    OperationResult recoverGroup(Machine source, Instant recoveryTime) {
+        return group.runOperation(source, (protocol, callback) -> protocol.recoverGroup(recoveryTime, callback));
     }
 }

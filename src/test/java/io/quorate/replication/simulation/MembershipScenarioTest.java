@@ -8,9 +8,9 @@ import io.quorate.replication.DurableState;
 import io.quorate.replication.Member;
 import io.quorate.replication.MembershipChange;
 import io.quorate.replication.OperationResult;
-import io.quorate.replication.ReplicationProtocol;
 import io.quorate.replication.Succession;
 import io.quorate.replication.TrustState;
+import io.quorate.testing.ExpectedFailure;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -37,12 +37,10 @@ class MembershipScenarioTest extends GroupScenario {
 
     @Test
     void recoversFromOneNodeOnlyWithoutMajorityAndRetiresTheOldPrimary() {
-        assertThat(group.runOperation(n5, ReplicationProtocol::recoverGroup).detail())
-                .contains("can still reach");
+        assertThat(recoverGroup(n5).detail()).contains("can still reach");
         group.isolateMachines(n5);
 
-        assertThat(group.runOperation(n5, ReplicationProtocol::recoverGroup).outcome())
-                .isEqualTo(COMPLETED);
+        assertThat(recoverGroup(n5).outcome()).isEqualTo(COMPLETED);
 
         group.network.healLinks();
         group.waitUntil("the retirement of the old primary", () -> n1.getTrust() == TrustState.STALE);
@@ -54,20 +52,47 @@ class MembershipScenarioTest extends GroupScenario {
     }
 
     @Test
+    void recoversIntoHigherEpochRangeThanEarlierSuccessor() {
+        group.isolateMachines(n5);
+
+        assertThat(recoverGroup(n5, RECOVERY_TIME.plusSeconds(1)).outcome()).isEqualTo(COMPLETED);
+
+        assertSucceedsEarlierSuccessor(n5);
+    }
+
+    @Test
+    void recoversIntoHigherEpochRangeThanEarlierSuccessorDespiteClockOffset() {
+        group.isolateMachines(n5);
+
+        assertThat(recoverGroup(n5, RECOVERY_TIME.minusSeconds(60)).outcome()).isEqualTo(COMPLETED);
+
+        ExpectedFailure.assertStillFails(
+                "bug-former-sole-member-stays-primary", () -> assertSucceedsEarlierSuccessor(n5));
+    }
+
+    /** The simulator checks a single history, so the earlier successor is only computed. */
+    private void assertSucceedsEarlierSuccessor(Machine recovered) {
+        DurableState state = n1.durableLog.state;
+        DurableState earlier =
+                Succession.createRestoredState(state.epoch(), RECOVERY_TIME, state.base(), group.scheduler.random);
+        assertThat(Succession.isSuccessor(recovered.durableLog.state.epoch(), earlier.epoch()))
+                .as("the later recovery has the higher epoch range")
+                .isTrue();
+    }
+
+    @Test
     void refusesRecoveryWhileMajorityWithRebootedNodeIsReachable() {
         n1.crash();
         n2.crash();
         n5.losePower();
         n5.start();
 
-        assertThat(group.runOperation(n5, ReplicationProtocol::recoverGroup).detail())
-                .contains("can still reach");
+        assertThat(recoverGroup(n5).detail()).contains("can still reach");
 
         n4.eraseDisk();
         n4.start();
         group.scheduler.runFor(10_000);
-        assertThat(group.runOperation(n3, ReplicationProtocol::recoverGroup).outcome())
-                .isEqualTo(COMPLETED);
+        assertThat(recoverGroup(n3).outcome()).isEqualTo(COMPLETED);
     }
 
     @Test
@@ -75,8 +100,7 @@ class MembershipScenarioTest extends GroupScenario {
         group.isolateMachines(n5);
         n5.setDiskFault(Machine.DiskFault.FULL);
 
-        assertThat(group.runOperation(n5, ReplicationProtocol::recoverGroup).detail())
-                .contains("cannot become the primary");
+        assertThat(recoverGroup(n5).detail()).contains("cannot become the primary");
         assertThat(n5.durableLog.state.groupId()).isEqualTo(n1.durableLog.state.groupId());
     }
 

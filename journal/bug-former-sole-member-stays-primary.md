@@ -1,0 +1,31 @@
+# The sole member of an earlier recovery stayed a second primary
+
+**Found by** a model that tested the operator's tools. **Partly open.**
+
+**Symptom.** A group was recovered from n1, which failed before `node add`. It was recovered again from n2, or restored there. When n1 started again, it accepted
+writes. A new router sometimes chose it, which lost acknowledged writes. After two recoveries `status` showed only n1, and advised emptying the current nodes.
+
+**Causes and fixes.**
+
+| Cause | Fix |
+|---|---|
+| Two recoveries of one group took the same epoch range. | A recovery takes the range of the current second, as a restore does. |
+| A router adopted the membership of the first reply, and stopped watching the other nodes. | It keeps watching the cluster file's nodes, waits for their first replies, and follows a primary of a higher range. It then forgets the replaced group's log index. |
+| A node retired only at a message of one of its members, and a group of one has none. | `SuccessorMonitor` reads the status of the cluster file's nodes, first before the SQL listener opens. The node retires at a working primary of another identity, a higher range and a larger group. |
+| `ClusterClient` kept a primary for as long as it was writable. | Each `readGroup` updates that primary. |
+| `status` and `node add` advised emptying nodes without looking at them. | They name a node that serves another identity, and ask for a comparison. Stale members alone produce no such advice. |
+
+**Cost.** A recovered group's epochs have 14 digits. With silent hosts in the cluster file, the start of a recovered node takes up to 5 s longer, and a router's first
+login to a recovered or restored group up to 3 s. No format or message changes.
+
+**Open.** Two recoveries that never met share nothing that orders them but their clocks.
+
+- If the later one's clock is behind the time of the earlier one, new routers and commands follow the earlier one, and `status` reports both. As after
+  [a restore](bug-old-node-retires-restored-group.md), the current group retires only if the old directory also runs under the name of one of its members, or in a larger working group.
+- So a sole member does not retire for another sole member, and it cannot retire for a group that it does not reach.
+
+**Rejected by reasoning.** Retiring at any higher range, or moving a running router to a smaller group: one old node with a wrong clock would displace the current group.
+Peer probes to non-members: a probe can retire its recipient.
+
+**Tests.** `RepeatedRecoveryIT`, `RetirementScenarioTest`, `MembershipScenarioTest.recoversIntoHigherEpochRangeThanEarlierSuccessor`, `GroupStateTest.ignoresLogIndexOfReplacedGroup`
+and `GroupReportTest.advisesNoEmptyNodesIfEveryMemberIsStale`. The expected failures are in `MembershipScenarioTest` and `RepeatedRecoveryIT`.
