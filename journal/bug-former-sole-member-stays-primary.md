@@ -9,7 +9,7 @@ writes. A new router sometimes chose it, which lost acknowledged writes. After t
 
 | Cause | Fix |
 |---|---|
-| Two recoveries of one group took the same epoch range. | A recovery takes the range of the current second, as a restore does. |
+| Two recoveries of one group took the same epoch range. | A recovery takes its range from the clock, as a restore does. Both wait for the next second, because a script can run two in one. |
 | A router adopted the membership of the first reply, and stopped watching the other nodes. | It keeps watching the cluster file's nodes, waits for their first replies, and follows a primary of a higher range. It then forgets the replaced group's log index. |
 | A node retired only at a message of one of its members, and a group of one has none. | `SuccessorMonitor` reads the status of the cluster file's nodes, first before the SQL listener opens. The node retires at a working primary of another identity, a higher range and a larger group. |
 | `ClusterClient` kept a primary for as long as it was writable. | Each `readGroup` updates that primary. |

@@ -6,6 +6,7 @@ import io.quorate.cluster.OperationException;
 import io.quorate.cluster.admin.GroupMember;
 import io.quorate.cluster.admin.RecoveryApi;
 import io.quorate.cluster.http.HttpRoutes;
+import io.quorate.node.backup.SuccessionClock;
 import io.quorate.node.check.CheckService;
 import io.quorate.node.replica.Replica;
 import io.quorate.node.snapshot.SnapshotServer;
@@ -25,8 +26,10 @@ public final class RecoveryEndpoints {
         routes.addAction(RecoveryApi.CHANGE_MEMBERSHIP, request -> changeMembership(replica, request));
         routes.addAction(
                 RecoveryApi.RECOVER_GROUP,
-                _ -> checks.runRecovery(() ->
-                        GroupOperations.waitForSuccess("recovery", replica.recoverGroup(), Deadline.after(TIMEOUT))));
+                _ -> checks.runRecovery(() -> GroupOperations.waitForSuccess(
+                        "recovery",
+                        replica.recoverGroup(SuccessionClock.waitForNextSecond()),
+                        Deadline.after(TIMEOUT))));
         routes.addAction(
                 RecoveryApi.RECORD_REMOVAL,
                 _ -> GroupOperations.waitForSuccess("the removal", replica.recordRemoval(), Deadline.after(TIMEOUT)));

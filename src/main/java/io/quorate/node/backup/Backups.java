@@ -22,7 +22,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
-import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 
@@ -67,8 +66,8 @@ public final class Backups {
             LogBase base = new LogBase(new LogPosition(manifest.epoch(), manifest.logIndex()), membership);
             // The identity precedes the tables, so an interrupted restore cannot carry them into another group.
             storage.getLogFiles()
-                    .saveState(
-                            Succession.createRestoredState(manifest.epoch(), Instant.now(), base, new SecureRandom()));
+                    .saveState(Succession.createRestoredState(
+                            manifest.epoch(), SuccessionClock.waitForNextSecond(), base, new SecureRandom()));
             storage.getStore().getApplier().installSnapshot(snapshot);
             storage.getLogFiles().markRestored();
         }

@@ -7,6 +7,7 @@ import io.quorate.replication.OperationResult;
 import io.quorate.replication.ReplicationStatus;
 import io.quorate.replication.RoleState;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -55,7 +56,7 @@ public interface Replica {
 
     CompletableFuture<OperationResult> trustDisk();
 
-    CompletableFuture<OperationResult> recoverGroup();
+    CompletableFuture<OperationResult> recoverGroup(Instant recoveryTime);
 
     /** Calls {@link io.quorate.replication.ReplicationProtocol#onObservedPrimary}, and returns the status after it. */
     CompletableFuture<ReplicationStatus> recordObservedPrimary(

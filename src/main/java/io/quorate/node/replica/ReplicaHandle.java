@@ -122,8 +122,8 @@ final class ReplicaHandle implements Replica, FaultInjection {
     }
 
     @Override
-    public CompletableFuture<OperationResult> recoverGroup() {
-        return callProtocol(callback -> protocol.recoverGroup(Instant.now(), callback));
+    public CompletableFuture<OperationResult> recoverGroup(Instant recoveryTime) {
+        return callProtocol(callback -> protocol.recoverGroup(recoveryTime, callback));
     }
 
     @Override
