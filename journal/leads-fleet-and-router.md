@@ -26,7 +26,7 @@ Settled by earlier fixes, as their files and the code show, and not run again:
 | A committed latin1 write gets 1041 | [Replay](bug-committed-write-gets-error-on-replay.md) |
 | A replayed `ALTER TABLE` gets 1317 | [Replayed `ALTER`](bug-replayed-alter-fails-but-completes.md) |
 | `KILL` waits for a read permit | [`KILL`](bug-kill-at-read-address-gets-1094.md) |
-| `LOCK TABLES` locks a renamed table; two tables get one `CHECK` name | [Schema lock](bug-truncate-and-drop-hit-renamed-table.md) |
+| `LOCK TABLES` locks a renamed table; two tables get one `CHECK` name | [Schema lock](bug-truncate-and-drop-hit-renamed-table.md), [reserved names](bug-duplicate-check-name.md) |
 | An isolated primary answers 1049 | [`COM_INIT_DB`](bug-deposed-primary-answers-init-db.md) |
 
 Not tried, because they cost only time or availability:

@@ -1,5 +1,6 @@
 package io.quorate.migration;
 
+import io.quorate.schema.TableDefinition;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -26,6 +27,15 @@ public final class Migrations {
 
     public List<Migration> listUnfinished() {
         return unfinished;
+    }
+
+    /** Returns the layouts that the running migrations build. */
+    public List<TableDefinition> listTargets() {
+        return listUnfinished().stream()
+                .flatMap(migration -> migration.stage() instanceof Stage.Running running
+                        ? Stream.of(running.plan().target())
+                        : Stream.empty())
+                .toList();
     }
 
     public Optional<Migration> findById(String id) {

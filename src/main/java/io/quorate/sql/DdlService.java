@@ -3,6 +3,7 @@ package io.quorate.sql;
 import io.quorate.schema.TableChange;
 import io.quorate.schema.TableDefinition;
 import io.quorate.store.payload.CatalogEntry;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,9 @@ public interface DdlService {
 
     /** Returns whether the statement with {@code tag} has started a migration or attached to one. It does not block. */
     boolean hasMigration(CommitTag tag);
+
+    /** Returns the layouts that the running migrations build, whose constraint names are reserved. */
+    List<TableDefinition> listMigrationTargets();
 
     /** Returns the result of SHOW MIGRATIONS. */
     RowSet listMigrations();

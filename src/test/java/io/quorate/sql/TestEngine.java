@@ -115,6 +115,11 @@ public final class TestEngine implements DdlService, AutoCloseable {
     }
 
     @Override
+    public List<TableDefinition> listMigrationTargets() {
+        return List.of();
+    }
+
+    @Override
     public RowSet listMigrations() {
         return new RowSet(List.of(), List.of());
     }

@@ -120,6 +120,11 @@ final class AlterStatements {
         return migrations.get().findByStatementId(createId(tag)).isPresent();
     }
 
+    /** Implements {@link DdlService#listMigrationTargets}. */
+    List<TableDefinition> listMigrationTargets() {
+        return migrations.get().listTargets();
+    }
+
     /** A statement that a router repeats after a failover has the same tag, and so finds its migration. */
     private static String createId(@Nullable CommitTag tag) {
         return tag == null

@@ -101,8 +101,9 @@ final class MigrationPlanner {
         checkDatabase(source.database(), spec);
         long layoutVersion = catalog.getLayoutVersion(spec.tableId());
         if (spec.revertedId() != null) {
-            return requireExactValues(new MigrationPlan(
-                    layoutVersion, source, planInverse(spec.revertedId(), RowNumberColumn.removeFrom(source)), 0));
+            TableDefinition inverse = planInverse(spec.revertedId(), RowNumberColumn.removeFrom(source));
+            checkConstraintNames(source, inverse);
+            return requireExactValues(new MigrationPlan(layoutVersion, source, inverse, 0));
         }
         if (!source.hasName(spec.database(), spec.table())) {
             throw new SqlException(
@@ -114,7 +115,7 @@ final class MigrationPlanner {
         AlterPlan plan = alter.planChange(RowNumberColumn.removeFrom(source), time, spec.zone());
         checkDatabase(plan.target().database(), spec);
         checkNameIsAvailable(catalog, plan.target());
-        CheckNames.checkAvailable(plan.target(), catalog.listTables());
+        checkConstraintNames(source, plan.target());
         store.getGroupVersion().checkTable(plan.target());
         TableChange change = new TableChange(source, plan.target());
         boolean addsAutoIncrement = change.addsFirstAutoIncrementColumn();
@@ -195,6 +196,12 @@ final class MigrationPlanner {
             version.requireAtLeast(GroupVersion.V2, "Lowering an AUTO_INCREMENT counter");
         }
         return version.isAtLeast(GroupVersion.V2) ? plan.withRule(MigrationPlan.Rule.RESET_AUTO_INCREMENT) : plan;
+    }
+
+    /** A cut-over moves a layout from the targets to the catalog, so they are read in this order. */
+    private void checkConstraintNames(TableDefinition source, TableDefinition target) {
+        CheckNames.checkNewNames(source, target, migrations.get().listTargets());
+        CheckNames.checkNewNames(source, target, store.getCatalog().listTables());
     }
 
     /** The cut-over checks this too, but only after the whole build. */

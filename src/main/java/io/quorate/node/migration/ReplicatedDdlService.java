@@ -6,6 +6,7 @@ import io.quorate.sql.DdlService;
 import io.quorate.sql.RowSet;
 import io.quorate.sql.StatementContext;
 import io.quorate.store.payload.CatalogEntry;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,11 @@ final class ReplicatedDdlService implements DdlService {
     @Override
     public boolean hasMigration(CommitTag tag) {
         return alterStatements.hasMigration(tag);
+    }
+
+    @Override
+    public List<TableDefinition> listMigrationTargets() {
+        return alterStatements.listMigrationTargets();
     }
 
     @Override

@@ -104,6 +104,11 @@ final class ScratchLog implements CommitService, DdlService, ApplyExecutor {
     }
 
     @Override
+    public List<TableDefinition> listMigrationTargets() {
+        return List.of();
+    }
+
+    @Override
     public RowSet listMigrations() {
         return new RowSet(List.of(), List.of());
     }

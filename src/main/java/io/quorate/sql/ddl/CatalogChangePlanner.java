@@ -32,10 +32,16 @@ final class CatalogChangePlanner {
             ErrorCode.DUPLICATE_ENUM_VALUE);
 
     private final Catalog catalog;
+    private final List<TableDefinition> migrationTargets;
     private final GroupVersion groupVersion;
     private final StatementContext context;
 
-    CatalogChangePlanner(Catalog catalog, GroupVersion groupVersion, StatementContext context) {
+    CatalogChangePlanner(
+            Catalog catalog,
+            List<TableDefinition> migrationTargets,
+            GroupVersion groupVersion,
+            StatementContext context) {
+        this.migrationTargets = migrationTargets;
         this.groupVersion = groupVersion;
         this.catalog = catalog;
         this.context = context;
@@ -130,6 +136,7 @@ final class CatalogChangePlanner {
             return skipOrThrow(ifNotExists, ErrorCode.TABLE_EXISTS, "Table '" + table.name() + "' already exists");
         }
         CheckNames.checkAvailable(table, catalog.listTables(table.database()));
+        CheckNames.checkAvailable(table, migrationTargets);
         return List.of(new CatalogChange.CreateTable(table, autoIncrement));
     }
 
@@ -168,7 +175,10 @@ final class CatalogChangePlanner {
                 .toList();
         renamedTables.stream()
                 .filter(table -> !table.equals(catalog.findTable(table.id())))
-                .forEach(table -> CheckNames.checkAvailable(table, renamedTables));
+                .forEach(table -> {
+                    CheckNames.checkAvailable(table, renamedTables);
+                    CheckNames.checkAvailable(table, migrationTargets);
+                });
         return changes;
     }
 

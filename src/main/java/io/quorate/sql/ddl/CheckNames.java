@@ -16,7 +16,7 @@ public final class CheckNames {
     private CheckNames() {}
 
     /** Throws if the name of a constraint of {@code table} is too long, repeated, or used by another of {@code tables}. */
-    public static void checkAvailable(TableDefinition table, Collection<TableDefinition> tables) {
+    static void checkAvailable(TableDefinition table, Collection<TableDefinition> tables) {
         if (table.checks().isEmpty()) {
             return;
         }
@@ -31,6 +31,19 @@ public final class CheckNames {
                         ErrorCode.DUPLICATE_CHECK_NAME, "Duplicate check constraint name '" + check.name() + "'.");
             }
         }
+    }
+
+    /** Like {@link #checkAvailable}, for the names that a change from {@code source} to {@code target} introduces. */
+    public static void checkNewNames(
+            TableDefinition source, TableDefinition target, Collection<TableDefinition> tables) {
+        List<String> keptNames = source.database().equals(target.database())
+                ? source.checks().stream().map(CheckConstraint::name).toList()
+                : List.of();
+        checkAvailable(
+                target.withChecks(target.checks().stream()
+                        .filter(check -> !keptNames.contains(check.name()))
+                        .toList()),
+                tables);
     }
 
     /** Returns the highest number in a derived name among {@code checks}, or 0. */

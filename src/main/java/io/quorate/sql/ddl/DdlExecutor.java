@@ -47,7 +47,8 @@ public final class DdlExecutor {
         if (checks.hasError()) {
             return;
         }
-        CatalogChangePlanner planner = new CatalogChangePlanner(store.getCatalog(), store.getGroupVersion(), context);
+        CatalogChangePlanner planner = new CatalogChangePlanner(
+                store.getCatalog(), service.listMigrationTargets(), store.getGroupVersion(), context);
         try {
             if (statement instanceof CreateTable create) {
                 planner.buildDefinition(create);
@@ -106,7 +107,7 @@ public final class DdlExecutor {
     private CatalogChangePlanner createPlanner(Catalog catalog, StatementContext context) {
         // As in MySQL, the wait for the global read lock precedes every error of the plan.
         context.getSchemaLock().checkAccess(List.of());
-        return new CatalogChangePlanner(catalog, store.getGroupVersion(), context);
+        return new CatalogChangePlanner(catalog, service.listMigrationTargets(), store.getGroupVersion(), context);
     }
 
     private UpdateResult changeCatalog(long epoch, DdlStatement statement, StatementContext context) {

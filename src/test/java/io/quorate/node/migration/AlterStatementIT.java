@@ -183,6 +183,28 @@ class AlterStatementIT {
     }
 
     @Test
+    void reservesTheCheckNamesOfARunningMigration() throws Exception {
+        String check = "CONSTRAINT positive CHECK (price >= 0)";
+        MigratingTable table = new MigratingTable(CLUSTER);
+        table.startMigration("ADD " + check, POSTPONE);
+        try (Connection connection = table.connectToPrimary()) {
+            executeSql(connection, "CREATE TABLE altered (price INT PRIMARY KEY)");
+            executeSql(connection, "CREATE DATABASE check_names");
+            executeSql(connection, "CREATE TABLE check_names.moved (price INT PRIMARY KEY, " + check + ")");
+
+            for (String statement : List.of(
+                    "CREATE TABLE created (price INT PRIMARY KEY, " + check + ")",
+                    "ALTER TABLE altered ADD " + check,
+                    "RENAME TABLE check_names.moved TO moved")) {
+                assertThat(startStatement(connection, statement).get())
+                        .as(statement)
+                        .isEqualTo(3822);
+            }
+            table.runControl("complete", "--wait").assertExitCode(0);
+        }
+    }
+
+    @Test
     void countsChangedValuesInDryRun() throws SQLException {
         try (Connection connection = createTable("id INT PRIMARY KEY, c DECIMAL(8,3), d DATETIME")) {
             executeSql(
