@@ -239,7 +239,7 @@ public final class WriteGate {
             throw restartAfter(blocker, requester);
         }
         try {
-            awaitCompletion(hold.drained, hold, hold::listOpenOwners, requester);
+            awaitCompletion(hold.drained, hold, hold::listOpenOwners, requester, primaryCheck);
             return hold;
         } catch (RuntimeException e) {
             hold.close();
@@ -249,9 +249,11 @@ public final class WriteGate {
 
     /** Returns once no hold delays {@code access}. */
     public void awaitAccess(long tableId, TableAccess access, LockRequester requester) {
+        // A plain read needs no primary, and a step-down soon ends the session that holds the lock.
+        Runnable epochCheck = access == TableAccess.PLAIN_READ ? () -> {} : primaryCheck;
         Hold blocker;
         while ((blocker = findBlocker(tableId, access, requester.owner())) != null) {
-            awaitRelease(blocker, requester);
+            awaitRelease(blocker, requester, epochCheck);
         }
     }
 
@@ -295,7 +297,7 @@ public final class WriteGate {
                 writer.exclusive = blocker == null;
             }
             if (blocker != null) {
-                awaitRelease(blocker, requester);
+                awaitRelease(blocker, requester, primaryCheck);
             }
         }
         awaitAccess(writer.tableId, TableAccess.LATER_WRITE, requester);
@@ -360,30 +362,39 @@ public final class WriteGate {
     /** The restart releases the statement's other table locks, for which a schema change may be waiting. */
     private Suspension restartAfter(Hold hold, LockRequester requester) {
         if (hold.owner != null) {
-            awaitRelease(hold, requester);
+            awaitRelease(hold, requester, primaryCheck);
         }
         return Suspension.waitFor(hold.released);
     }
 
     /** A schema change ends within a commit round trip, so only a session's lock has a timeout. */
-    private void awaitRelease(Hold hold, LockRequester requester) {
+    private void awaitRelease(Hold hold, LockRequester requester, Runnable epochCheck) {
         LockOwner holder = hold.owner;
         if (holder == null) {
             requester.control().awaitOrSuspend(hold.released);
         } else {
-            awaitCompletion(hold.released, hold, () -> hold.released.isDone() ? List.of() : List.of(holder), requester);
+            awaitCompletion(
+                    hold.released,
+                    hold,
+                    () -> hold.released.isDone() ? List.of() : List.of(holder),
+                    requester,
+                    epochCheck);
         }
     }
 
     private void awaitCompletion(
-            CompletableFuture<?> future, Hold hold, Supplier<List<LockOwner>> blockers, LockRequester requester) {
+            CompletableFuture<?> future,
+            Hold hold,
+            Supplier<List<LockOwner>> blockers,
+            LockRequester requester,
+            Runnable epochCheck) {
         String state = hold.kind == HoldKind.GLOBAL_READ_LOCK
                 ? "Waiting for global read lock"
                 : "Waiting for table metadata lock";
         while (!future.isDone()) {
             waits.awaitSignal(
                     new WaitForGraph.Wait(requester.owner(), state, blockers, future.thenApply(_ -> true)),
-                    primaryCheck,
+                    epochCheck,
                     requester.control(),
                     requester.tableLockTimeout().toNanos());
         }
