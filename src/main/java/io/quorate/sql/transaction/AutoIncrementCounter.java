@@ -20,6 +20,10 @@ public final class AutoIncrementCounter {
     public record Reservation(long previousValue, long firstValue, long nextValue) {}
 
     private final AtomicLong nextValue = new AtomicLong();
+
+    /** The lowest value that is above every explicit id. Guarded by this object's monitor. */
+    private long explicitBound;
+
     private volatile long maxValue = MAX_UNSIGNED;
     private volatile long layoutVersion = -1;
 
@@ -35,15 +39,16 @@ public final class AutoIncrementCounter {
         }
     }
 
-    /** Makes the values of {@code reservation} available again, unless later ones have been taken. */
-    public void cancelReservation(Reservation reservation) {
-        nextValue.compareAndSet(reservation.nextValue(), reservation.previousValue());
+    /** Makes the values of {@code reservation} available again, unless they or later ones have been taken. */
+    public synchronized void cancelReservation(Reservation reservation) {
+        nextValue.compareAndSet(reservation.nextValue(), selectHigher(reservation.previousValue(), explicitBound));
     }
 
     /** Ensures that later values are above an explicit column value, unless that is the maximum. */
-    public void advancePast(@Nullable Object value) {
+    public synchronized void advancePast(@Nullable Object value) {
         if (value instanceof Number number && number.doubleValue() > 0) {
-            raiseTo(limitToColumn(addSaturating(number.longValue(), 1)));
+            explicitBound = selectHigher(explicitBound, limitToColumn(addSaturating(number.longValue(), 1)));
+            raiseTo(explicitBound);
         }
     }
 
