@@ -46,7 +46,7 @@ public record ColumnDefinition(
 
     /** Returns the character set of this column's values, given {@code character_set_results}. */
     CharacterSet getValueCharset(CharacterSet resultsCharset) {
-        return type.hasCollation() && resultsCharset != CharacterSet.BINARY
+        return (type.hasCollation() || type.kind() == TypeKind.JSON) && resultsCharset != CharacterSet.BINARY
                 ? resultsCharset
                 : type.collation().getCharacterSet();
     }
