@@ -8,3 +8,6 @@ A model that tested those fixes against MySQL 8.4 and the previous build found b
 | `BEGIN` after a lone `SAVEPOINT` ignored a change of the session's access mode | `SAVEPOINT` begins a transaction, from which `BEGIN` inherited. MySQL has none until a table is used. | Such a transaction passes nothing on. |
 
 `TransactionTest.evaluatesCorrelatedInsertIdSubqueryForEachRow` and `inheritsNoAccessModeFromSavepointsAlone` failed without the fixes.
+
+A model that tested the clients then found that `SET TRANSACTION READ ONLY; SAVEPOINT a; BEGIN` lost the access mode with autocommit off. `BEGIN` now inherits from such a transaction.
+`TransactionTest.keepsAccessModeOfNextTransactionAcrossSavepointAndBegin` failed without that.

@@ -60,6 +60,13 @@ class TransactionTest extends EngineTestBase {
     }
 
     @Test
+    void keepsAccessModeOfNextTransactionAcrossSavepointAndBegin() {
+        first.executeAll("SET autocommit = 0", "SET TRANSACTION READ ONLY", "SAVEPOINT a", "BEGIN");
+
+        assertThat(first.execute("DELETE FROM t")).isEqualTo("error 1792");
+    }
+
+    @Test
     void keepsIsolationOfTransactionThatBeginCommits() {
         first.executeAll("SET TRANSACTION ISOLATION LEVEL READ COMMITTED", "BEGIN", "BEGIN", "SELECT * FROM t");
         second.executeAll("UPDATE t SET n = n + 1");

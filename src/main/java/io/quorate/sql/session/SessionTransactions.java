@@ -55,7 +55,7 @@ final class SessionTransactions {
     /** Whether the transaction continues after the current statement. */
     private boolean multiStatement;
 
-    /** Whether SAVEPOINT began the transaction and no table was used since. MySQL has no transaction yet. */
+    /** Whether SAVEPOINT began the transaction, without SET TRANSACTION, and no table was used since. */
     private boolean hasOnlySavepoints;
 
     /** Completes once the last multi-statement transaction on a primary has its outcome. */
@@ -265,7 +265,8 @@ final class SessionTransactions {
 
     void addSavepoint(String name) {
         if (multiStatement || !state.getSettings().isAutocommit()) {
-            boolean isUnused = transaction == null || hasOnlySavepoints;
+            boolean isUnused =
+                    transaction == null ? nextReadOnly == null && nextRepeatableRead == null : hasOnlySavepoints;
             Savepoint added = new Savepoint(name, getOrBeginTransaction().getUndoPosition());
             hasOnlySavepoints = isUnused;
             long totalBytes = added.estimateBytes()
