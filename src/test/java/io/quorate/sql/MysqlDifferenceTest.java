@@ -234,6 +234,19 @@ class MysqlDifferenceTest extends EngineTestBase {
                 "bug-derived-numeric-types", () -> assertThat(reply).isEqualTo(expectedReply));
     }
 
+    @Test
+    void comparesAsciiVariableWithUnicodeVariable() {
+        first.executeAll(
+                "CREATE TABLE u (s VARCHAR(5) CHARACTER SET ascii)",
+                "INSERT INTO u VALUES ('e')",
+                "SET @literal = 'é'",
+                "SELECT @ascii := s FROM u");
+        String reply = first.execute("SELECT @ascii = @literal");
+
+        ExpectedFailure.assertStillFails(
+                "bug-variables-of-two-character-sets", () -> assertThat(reply).isEqualTo("1"));
+    }
+
     /** Returns a session with the state of {@code first}, as a router restores it. */
     private TestSession moveFirstSession() {
         byte[] state = first.callSession(Session::exportState);
