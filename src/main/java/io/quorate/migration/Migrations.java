@@ -13,7 +13,7 @@ public final class Migrations {
     private final List<Migration> all;
     private final List<Migration> unfinished;
 
-    Migrations(Collection<Migration> migrations) {
+    public Migrations(Collection<Migration> migrations) {
         all = migrations.stream()
                 .sorted(Comparator.comparingLong(Migration::attemptIndex))
                 .toList();

@@ -3,6 +3,7 @@ package io.quorate.node.migration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.migration.MigrationPlan;
+import io.quorate.migration.Migrations;
 import io.quorate.schema.ByteWriter;
 import io.quorate.schema.Collation;
 import io.quorate.schema.RowNumberColumn;
@@ -19,6 +20,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.ZoneOffset;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -53,7 +55,8 @@ class DroppedKeyValuesTest {
                     "shop");
             fixture.changeCatalog(
                     new CatalogChange.CreateTable(create.buildDefinition(Collation.DEFAULT, ZoneOffset.UTC), 0));
-            MigrationPlanner planner = new MigrationPlanner(fixture.getStore(), null, null, null);
+            MigrationPlanner planner =
+                    new MigrationPlanner(fixture.getStore(), () -> new Migrations(List.of()), null, null);
             return planner.planChange(
                     planner.createSpec("m1", "shop", "ALTER TABLE t DROP code", false), Instant.EPOCH);
         }
