@@ -14,3 +14,6 @@ is current. Reporting `DELAYED` was rejected: if every replica lagged, they woul
 The rank still ignores a backlog that a node received within the last 2 to 4 s. A new member's vote still depends only on the count, because a vote needs its log and not its tables.
 
 **Tests.** The three tests of `PromotionScenarioTest` that call `delayApplyForSeconds` failed for every seed without the fix.
+
+**A regression of that fix**, found by a model that tested it: while the current replicas applied one large transaction, a replica that had been paused ranked first, because it knew of no
+commit that it lacked. A node that has applied no more than a lagging one now has the same rank. `prefersLaggingReplicaToOneThatLacksEvenItsAppliedEntries` failed without that.

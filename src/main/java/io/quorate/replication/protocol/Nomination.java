@@ -8,6 +8,7 @@ import io.quorate.replication.message.NodeReport;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 
 /**
@@ -23,8 +24,21 @@ record Nomination(NodeId nominee, long highestEpoch) {
     }
 
     /** A deep backlog costs more than code that is not compiled. */
-    private static Readiness getReadinessIgnoringWarmUp(NodeReport report) {
+    private static Readiness getReadinessIgnoringWarmUp(NodeReport report, long laggingIndex) {
+        if (report.readiness().compareTo(Readiness.DEPRIORITIZED) < 0 && report.appliedIndex() <= laggingIndex) {
+            return Readiness.DEPRIORITIZED;
+        }
         return report.readiness() == Readiness.WARMING_UP ? Readiness.READY : report.readiness();
+    }
+
+    /** Returns the highest applied index of a node that reports lag, or -1. A node that was away does not know its lag. */
+    private static long findLaggingIndex(ReportSet set) {
+        return set.reports().values().stream()
+                .filter(report ->
+                        report.readiness() == Readiness.DEPRIORITIZED && report.appliedIndex() < report.commitIndex())
+                .mapToLong(NodeReport::appliedIndex)
+                .max()
+                .orElse(-1);
     }
 
     /** Returns the node with the most received log among those that can serve soonest. */
@@ -34,10 +48,12 @@ record Nomination(NodeId nominee, long highestEpoch) {
                 report -> Math.max(0, mostReceived.lastPosition().index() - report.appliedIndex());
         // Backlogs are compared coarsely, so that nodes that probe at slightly different times agree.
         long backlogUnit = settings.maxPromotionBacklog() / 4 + 1L;
+        long laggingIndex = findLaggingIndex(set);
+        Function<NodeReport, Readiness> rank = report -> getReadinessIgnoringWarmUp(report, laggingIndex);
         // The entries of a lagging node may be large, so there a few of them count.
         ToLongFunction<NodeReport> deepBacklog =
-                report -> report.readiness() == Readiness.DEPRIORITIZED ? 1 : settings.maxPromotionBacklog();
-        Comparator<NodeReport> preference = Comparator.comparing(Nomination::getReadinessIgnoringWarmUp)
+                report -> rank.apply(report) == Readiness.DEPRIORITIZED ? 1 : settings.maxPromotionBacklog();
+        Comparator<NodeReport> preference = Comparator.comparing(rank)
                 .thenComparingLong(
                         report -> Long.highestOneBit(backlog.applyAsLong(report) / deepBacklog.applyAsLong(report)))
                 .thenComparing(NodeReport::readiness)

@@ -116,6 +116,20 @@ class PromotionScenarioTest extends GroupScenario {
     }
 
     @Test
+    void prefersLaggingReplicaToOneThatLacksEvenItsAppliedEntries() {
+        group.isolateMachines(n2);
+        commitWrites(20);
+        waitForCatchUp(n3, n4, n5);
+        delayApplyForSeconds(n3, n4, n5);
+
+        n1.crash();
+        group.network.healLinks();
+        group.isolateMachines(n5);
+
+        assertThat(waitForCandidate()).isNotEqualTo(n2);
+    }
+
+    @Test
     void refusesSwitchoverToReplicaThatIsSecondsBehindUntilItHasCaughtUp() {
         delayApplyForSeconds(n2);
 
