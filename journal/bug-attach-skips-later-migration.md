@@ -24,3 +24,5 @@ A model that tested the core found five more. A counter also ends with its colum
 can fail; and a repetition that could only fail attached although a part of its change was undone, in two forms. Now every step of the queue is compared, counters by value, and a change
 counts as undone if an element that it added or changed is lost, or a name that it dropped returns. Such a repetition gets the error that it would get in submission order.
 Six new cases of `StatementEquivalenceTest` failed without this.
+
+A model that tested this found two more in statements that cannot be repeated: a column's position, and a clause that had changed nothing. Each clause is now also tried alone; two more cases failed without that.

@@ -9,9 +9,11 @@ import io.quorate.schema.TableDefinition;
 import io.quorate.sql.ddl.AlterTable;
 import io.quorate.sql.ddl.DdlParser;
 import java.time.Instant;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
@@ -94,7 +96,9 @@ final class StatementEquivalence {
         });
         Set<String> droppedNames = listNames(before);
         droppedNames.removeAll(listNames(after));
-        if (losesElement || !Collections.disjoint(droppedNames, listNames(last))) {
+        if (losesElement
+                || !Collections.disjoint(droppedNames, listNames(last))
+                || hasUndoneClause(change, after, last)) {
             return true;
         }
         if (repeatedAfter.equals(after)) {
@@ -112,6 +116,14 @@ final class StatementEquivalence {
         });
     }
 
+    /** Tries each clause alone, because another one, such as ADD COLUMN, can make the whole repetition fail. */
+    private static boolean hasUndoneClause(MigrationSpec change, TableDefinition after, TableDefinition last) {
+        return findStatement(change).stream()
+                .flatMap(alter -> alter.splitClauses().stream())
+                .anyMatch(clause -> predictLayout(after, clause, change.zone()).equals(after)
+                        && !predictLayout(last, clause, change.zone()).equals(last));
+    }
+
     private static Set<String> listNames(TableDefinition table) {
         Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
         table.columns().forEach(column -> names.add("column " + column.name()));
@@ -122,27 +134,38 @@ final class StatementEquivalence {
 
     /** Returns the AUTO_INCREMENT option, or 0. The counter is no part of a layout. */
     private static long parseCounter(MigrationSpec change) {
-        try {
-            return parseStatement(change).clauses().getAutoIncrement();
-        } catch (SqlException _) {
-            // A revert has no statement to parse.
-            return 0;
-        }
+        return findStatement(change)
+                .map(alter -> alter.clauses().getAutoIncrement())
+                .orElse(0L);
     }
 
-    /** Skips the changes that cannot be planned, because their migrations roll back. */
     private static TableDefinition predictLayout(TableDefinition source, List<MigrationSpec> changes) {
         TableDefinition layout = source;
         for (MigrationSpec change : changes) {
-            try {
-                layout = parseStatement(change)
-                        .planChange(layout, Instant.EPOCH, change.zone())
-                        .target();
-            } catch (SqlException _) {
-                // A revert has no statement to parse either.
+            Optional<AlterTable> alter = findStatement(change);
+            if (alter.isPresent()) {
+                layout = predictLayout(layout, alter.get(), change.zone());
             }
         }
         return layout;
+    }
+
+    /** Returns {@code source} for a change that cannot be planned, because its migration rolls back. */
+    private static TableDefinition predictLayout(TableDefinition source, AlterTable alter, ZoneId zone) {
+        try {
+            return alter.planChange(source, Instant.EPOCH, zone).target();
+        } catch (SqlException _) {
+            return source;
+        }
+    }
+
+    /** A revert has no statement to parse. */
+    private static Optional<AlterTable> findStatement(MigrationSpec change) {
+        try {
+            return Optional.of(parseStatement(change));
+        } catch (SqlException _) {
+            return Optional.empty();
+        }
     }
 
     private static List<IndexDefinition> listIndexesWithoutKeyspaces(TableDefinition table) {

@@ -23,6 +23,13 @@ import org.jspecify.annotations.Nullable;
 
 /** An ALTER TABLE, CREATE INDEX or DROP INDEX statement. */
 public record AlterTable(TableName table, TableClauses clauses) implements DdlStatement {
+    /** Returns one statement for each clause. */
+    public List<AlterTable> splitClauses() {
+        return clauses.clauses().stream()
+                .map(clause -> new AlterTable(table, new TableClauses(List.of(clause))))
+                .toList();
+    }
+
     /** Returns the name that the table has after the statement. */
     public TableName getTargetName() {
         return clauses.resolveName(table);

@@ -82,6 +82,9 @@ class StatementEquivalenceTest {
             ADD CONSTRAINT c CHECK (id > 0)              | ADD d INT FIRST; MODIFY id BIGINT | false
             DROP s, ADD c INT                            | ADD s INT           | true
             DROP s, ADD c INT                            | ADD d INT           | false
+            MODIFY s TEXT FIRST, ADD c INT               | MODIFY s TEXT AFTER id | true
+            MODIFY id INT, ADD c INT                     | MODIFY id SMALLINT  | true
+            MODIFY id INT, ADD c INT, ADD KEY (c)        | ADD d INT           | false
             """)
     void detectsLaterMigrationThatUndoesTheChange(String clauses, String laterClauses, boolean expected) {
         List<MigrationSpec> queue = Stream.of(
