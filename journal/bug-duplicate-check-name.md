@@ -12,3 +12,5 @@ a long build. A migration checks only the names that it introduces, so a duplica
 **Lead, not reproduced.** A migration that starts from the queue or by a command reserves its names once its entry is applied, a commit's time after they were checked.
 
 **Test.** `AlterStatementIT.reservesTheCheckNamesOfARunningMigration` failed without the fix.
+
+A model that tested the fix found that a swap with the migrating table got 3822 instead of 3572. The reservation of a table that the statement renames no longer counts; the same test checks that.

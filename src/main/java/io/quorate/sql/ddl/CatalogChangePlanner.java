@@ -173,11 +173,15 @@ final class CatalogChangePlanner {
                 .map(entry -> requireNonNull(catalog.findTable(entry.getValue()))
                         .withName(entry.getKey().database(), entry.getKey().name()))
                 .toList();
+        // Apply refuses to rename a migrating table, with an error that names the migration.
+        List<TableDefinition> otherTargets = migrationTargets.stream()
+                .filter(target -> renamedTables.contains(catalog.findTable(target.id())))
+                .toList();
         renamedTables.stream()
                 .filter(table -> !table.equals(catalog.findTable(table.id())))
                 .forEach(table -> {
                     CheckNames.checkAvailable(table, renamedTables);
-                    CheckNames.checkAvailable(table, migrationTargets);
+                    CheckNames.checkAvailable(table, otherTargets);
                 });
         return changes;
     }

@@ -200,6 +200,9 @@ class AlterStatementIT {
                         .as(statement)
                         .isEqualTo(3822);
             }
+            assertThat(startStatement(connection, "RENAME TABLE items TO old, check_names.moved TO items")
+                            .get())
+                    .isEqualTo(3572);
             table.runControl("complete", "--wait").assertExitCode(0);
         }
     }
