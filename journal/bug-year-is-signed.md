@@ -11,3 +11,5 @@ difference. Changing only new tables needs a version in each stored expression, 
 
 `MysqlDifferenceTest.treatsYearOfDateAsUnsigned` and `signedness.sql` in `RecordedStatementTest` show the fix. `StoredYearUpgradeTest` and
 `StoredExpressionTest.keepsYearSignedInMigrations` show that stored expressions keep their results; `rejectsNegativeDifferenceInNewTable` is the expected failure.
+
+A model that tested the fix found that Connector/J returned an `Integer` for `YEAR(d)` instead of a `Long`. The result is described as a `BIGINT` again, which `ResultSetEncoderTest` checks.

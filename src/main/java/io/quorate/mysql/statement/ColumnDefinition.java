@@ -40,6 +40,11 @@ public record ColumnDefinition(
     private static final int VARIABLE_SCALE = 31;
     private static final long MAX_LENGTH = 0xFFFF_FFFFL;
 
+    /** Drivers choose a value's class by this type, so the narrow type that YEAR has within expressions is not sent. */
+    public ColumnDefinition {
+        type = type.equals(ColumnType.COMPUTED_YEAR) ? ColumnType.BIGINT : type;
+    }
+
     public static ColumnDefinition ofExpression(String name, ColumnType type, int flags) {
         return new ColumnDefinition("", "", "", name, "", type, flags);
     }
@@ -67,7 +72,8 @@ public record ColumnDefinition(
     }
 
     private Collation getCollation(CharacterSet resultsCharset) {
-        if (!type.hasCollation()) {
+        boolean isJsonExpression = type.kind() == TypeKind.JSON && table.isEmpty();
+        if (!type.hasCollation() && !isJsonExpression) {
             return Collation.BINARY;
         }
         return resultsCharset == CharacterSet.BINARY ? type.collation() : resultsCharset.getDefaultCollation();

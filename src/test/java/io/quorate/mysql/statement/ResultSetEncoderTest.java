@@ -9,6 +9,7 @@ import io.quorate.schema.value.Text;
 import java.time.ZoneOffset;
 import java.util.HexFormat;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -25,5 +26,22 @@ class ResultSetEncoderTest {
         assertThat(HexFormat.of().formatHex(out.drainBytes())).isEqualTo(expectedHex);
         encoder.writeBinaryRow(out, row, ZoneOffset.UTC);
         assertThat(HexFormat.of().formatHex(out.drainBytes())).isEqualTo("0000" + expectedHex);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'', UTF8MB4, 255", "'', LATIN1, 8", "'', BINARY, 46", "t, UTF8MB4, 63"})
+    void labelsJsonAsTextUnlessItIsAColumn(String table, CharacterSet charset, int expectedCollationId) {
+        byte[] payload = new ColumnDefinition("", table, table, "j", "", ColumnType.JSON, 0)
+                .writePayload(new PacketWriter(), charset)
+                .drainBytes();
+
+        assertThat(Byte.toUnsignedInt(payload[payload.length - 12])).isEqualTo(expectedCollationId);
+    }
+
+    @Test
+    void describesResultOfYearAsBigint() {
+        assertThat(ColumnDefinition.ofExpression("y", ColumnType.COMPUTED_YEAR, 0)
+                        .type())
+                .isEqualTo(ColumnType.BIGINT);
     }
 }
