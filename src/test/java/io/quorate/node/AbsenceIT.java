@@ -114,6 +114,10 @@ class AbsenceIT {
 
     @Test
     void deletesItsOldTablesForASnapshotWithABuildAndCatchesUpAfterARestart() throws Exception {
+        // A clean stop flushes the tables. A node that was only ever killed may have none to delete.
+        CLUSTER.startProcess(absentNode);
+        CLUSTER.waitUntilHealthy(GROUP);
+        CLUSTER.getProcess(absentNode).stop();
         CLUSTER.startProcess(absentNode);
         CLUSTER.runCommand(
                         "migration",
@@ -136,7 +140,7 @@ class AbsenceIT {
 
         CLUSTER.getProcess(absentNode).start();
         waitUntil("the transfer has begun", () -> readNodeLog().contains("downloading a snapshot"));
-        assertThat(readNodeLog()).contains("deleted the tables");
+        assertThat(readNodeLog()).doesNotContain("applied index=0").contains("deleted the tables");
         killNodeAndDeleteItsOutput();
         CLUSTER.startProcess(absentNode);
         CLUSTER.runCommand("migration", "complete", "rebuild", "--wait").assertExitCode(0);
