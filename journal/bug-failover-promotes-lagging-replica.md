@@ -11,9 +11,13 @@ promoted although three others were current, and the group had no primary for 25
 reports, so no message changes and earlier releases rank it lower too. Among such nodes, the smaller backlog wins. A switchover to one is refused while another replica
 is current. Reporting `DELAYED` was rejected: if every replica lagged, they would tie with one that waits for a build for hours.
 
-The rank still ignores a backlog that a node received within the last 2 to 4 s. A new member's vote still depends only on the count, because a vote needs its log and not its tables.
+A new member's vote still depends only on the count, because a vote needs its log and not its tables.
 
 **Tests.** The three tests of `PromotionScenarioTest` that call `delayApplyForSeconds` failed for every seed without the fix.
 
 **A regression of that fix**, found by a model that tested it: while the current replicas applied one large transaction, a replica that had been paused ranked first, because it knew of no
 commit that it lacked. A node that has applied no more than a lagging one now has the same rank. `prefersLaggingReplicaToOneThatLacksEvenItsAppliedEntries` failed without that.
+
+**That fix was also incomplete.** The same model saw the original outage in one of three runs: a resumed replica gets the whole log within a second, before its backlog has an age.
+A node whose 4 MiB apply queue overflows now has the lower rank at once. `LaggingReplicaIT` failed without that in two of three runs.
+A switchover counts another replica as current only if that one could be its target; this came from the code and has no test.

@@ -5,7 +5,7 @@ public enum Readiness {
     READY,
     /** Code or caches are still cold, so the node would be slow to work off the writes of a failover. */
     WARMING_UP,
-    /** Set by the protocol on a node that recently failed as candidate or primary, or whose apply is seconds behind. */
+    /** The node recently failed as candidate or primary, or its apply is seconds or megabytes behind. */
     DEPRIORITIZED,
     /** Apply is blocked or delayed, for example by an unfinished shadow table. Nominated only if no node is ready. */
     DELAYED,

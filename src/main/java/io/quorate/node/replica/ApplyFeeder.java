@@ -65,6 +65,11 @@ final class ApplyFeeder {
         return queuedIndex < commitIndex;
     }
 
+    /** Returns whether committed entries wait because the apply queue is full. */
+    boolean isQueueOverflowing() {
+        return hasUnqueuedEntries() && apply.getQueuedBytes() >= MAX_QUEUED_BYTES;
+    }
+
     void advanceCommitIndex(long index) {
         commitIndex = index;
         long nanos = nanoClock.getAsLong();

@@ -288,6 +288,9 @@ public final class ReplicationDriver implements AutoCloseable {
         if (participation == Participation.REPLICA_ONLY || applyLoop.isBlocked() || tableRepair.isApplyPaused()) {
             return Readiness.DELAYED;
         }
+        if (feeder.isQueueOverflowing()) {
+            return Readiness.DEPRIORITIZED;
+        }
         return isWarmingUp.getAsBoolean() ? Readiness.WARMING_UP : Readiness.READY;
     }
 

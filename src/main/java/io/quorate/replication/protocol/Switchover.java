@@ -45,7 +45,10 @@ record Switchover(NodeId target, long deadlineMillis) {
         }
         boolean isBehindAnotherReplica = report.readiness() == Readiness.DEPRIORITIZED
                 && node.applyLag.isLagging(report.appliedIndex())
-                && replicas.listStatuses().stream().anyMatch(status -> !node.applyLag.isLagging(status.appliedIndex()));
+                && replicas.listStatuses().stream()
+                        .anyMatch(status -> !status.id().equals(target)
+                                && !node.applyLag.isLagging(status.appliedIndex())
+                                && findRefusalReason(node, replicas, status.id()) == null);
         return isBehindAnotherReplica
                 ? "its apply backlog of %d entries is several seconds old".formatted(backlog)
                 : null;
