@@ -7,7 +7,7 @@ import java.util.function.Predicate;
 /**
  * Decides when a request is no longer run, because it may be what makes its nodes fail. A request that only waits, such
  * as an ALTER TABLE, outlasts any number of failovers from which the group recovers. One that was computing when
- * a node failed does not get to a third node while two are down. Not thread-safe.
+ * a node died does not get to a third node while two are down. Not thread-safe.
  */
 final class ReplayLimit {
     /** Leaves a group of five its majority. */
@@ -39,7 +39,11 @@ final class ReplayLimit {
     /** Returns whether the limit is exceeded now, or was at an earlier call. */
     boolean isExceeded(Predicate<String> isReachable) {
         recordReachability(isReachable);
-        exceeded |= !computingNodeIds.stream().allMatch(isReachable)
+        boolean diedWhileComputing = lostAttempts.stream()
+                .anyMatch(attempt -> attempt.disconnected()
+                        && computingNodeIds.contains(attempt.nodeId())
+                        && !isReachable.test(attempt.nodeId()));
+        exceeded |= diedWhileComputing
                 && countNodes(attempt -> !isReachable.test(attempt.nodeId()))
                         >= MAX_UNREACHABLE_NODES_AFTER_COMPUTATION;
         return exceeded;

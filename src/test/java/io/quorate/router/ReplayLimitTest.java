@@ -36,6 +36,15 @@ class ReplayLimitTest {
     }
 
     @Test
+    void allowsRequestThatWasComputingOnFrozenNode() {
+        limit.recordLostAttempt("n1", true, false);
+        limit.recordLostAttempt("n2", false, false);
+        limit.recordComputation("n2");
+
+        assertThat(limit.isExceeded(id -> !id.equals("n1") && !id.equals("n2"))).isFalse();
+    }
+
+    @Test
     void allowsRequestThatWasWaitingOnSecondFailedNode() {
         limit.recordLostAttempt("n1", true, false);
         limit.recordLostAttempt("n2", true, false);
