@@ -8,6 +8,7 @@ import io.quorate.cluster.GroupConfig;
 import io.quorate.cluster.NodeConfig;
 import io.quorate.cluster.OperationException;
 import io.quorate.cluster.admin.GroupMember;
+import io.quorate.cluster.admin.ReportedMembership;
 import io.quorate.mysql.relay.RelayMessage;
 import io.quorate.mysql.relay.RelayMessage.NodeState;
 import io.quorate.mysql.server.MemoryPool;
@@ -192,10 +193,27 @@ final class GroupMonitor {
             return memberDescriptors.containsKey(member.id());
         }
 
-        /** Epoch ranges depend on clocks, so a group that is in use is never left for a smaller one of non-members. */
+        /**
+         * Epoch ranges depend on clocks, and a later recovery may have been abandoned. So a group that is in use is never
+         * left for a smaller one of non-members, and its working primary only for a later group of several members.
+         */
         private boolean replacesMembers(NodeState reported) {
+            if (reported.writableEpoch() == 0 || !reported.members().containsKey(member.id())) {
+                return false;
+            }
+            var current = new ReportedMembership(state.getLastPrimaryEpoch(), memberDescriptors.keySet());
+            var candidate = new ReportedMembership(
+                    reported.writableEpoch(), reported.members().keySet());
+            boolean hasPrimary = state.findPrimary() != null;
+            boolean isPrimaryInUse = hasPrimary && primaryPublished;
+            if (candidate.outranksLaterRecovery(current)) {
+                return !isPrimaryInUse;
+            }
+            if ((isPrimaryInUse && reported.members().size() == 1)
+                    || (hasPrimary && current.outranksLaterRecovery(candidate))) {
+                return false;
+            }
             return state.isSuccessorPrimary(reported)
-                    && reported.members().containsKey(member.id())
                     && (!primaryPublished || reported.members().size() >= memberDescriptors.size());
         }
 
@@ -234,8 +252,11 @@ final class GroupMonitor {
             silentTicks = 0;
             failureLogged = false;
             firstAttemptEnded = true;
-            if (!isMember() && !replacesMembers(reported)) {
-                return;
+            if (!isMember()) {
+                if (!replacesMembers(reported)) {
+                    return;
+                }
+                state.resetEpochs();
             }
             InetSocketAddress address = requireNonNull(stream).getRoute().address();
             state.recordReport(new Route(member.id(), member.zone(), address, reported.writableEpoch()), reported);

@@ -79,6 +79,16 @@ final class GroupState {
         return computeEpochRange(state.writableEpoch()) > computeEpochRange(lastPrimaryEpoch);
     }
 
+    long getLastPrimaryEpoch() {
+        return lastPrimaryEpoch;
+    }
+
+    /** Makes the next primary of any recovery or restore a successor, even one of a lower epoch range. */
+    void resetEpochs() {
+        highestEpoch = 0;
+        lastPrimaryEpoch = 0;
+    }
+
     boolean isRecoveredOrRestored() {
         return computeEpochRange(lastPrimaryEpoch) > 0;
     }

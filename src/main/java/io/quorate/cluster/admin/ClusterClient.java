@@ -81,6 +81,7 @@ public final class ClusterClient implements AutoCloseable {
                 .filter(status -> !status.members().isEmpty())
                 .toList();
         Optional<NodeStatus> newest = statuses.stream()
+                .filter(status -> !isAbandonedRecovery(status, statuses))
                 .max(Comparator.comparingLong(NodeStatus::epoch)
                         .thenComparingLong(NodeStatus::commitIndex)
                         .thenComparing(NodeStatus::isWritable));
@@ -100,6 +101,13 @@ public final class ClusterClient implements AutoCloseable {
         // The primary of a replaced group may stay writable, so locatePrimary would keep it.
         view.findPrimary().ifPresent(primary -> knownPrimaries.replace(group.name(), primary.httpAddress()));
         return view;
+    }
+
+    private static boolean isAbandonedRecovery(NodeStatus candidate, List<NodeStatus> statuses) {
+        ReportedMembership membership = ReportedMembership.fromStatus(candidate);
+        return statuses.stream()
+                .filter(NodeStatus::isServing)
+                .anyMatch(status -> ReportedMembership.fromStatus(status).outranksLaterRecovery(membership));
     }
 
     private static List<String> findForeignNodeIds(List<NodeStatus> statuses, NodeStatus newest) {

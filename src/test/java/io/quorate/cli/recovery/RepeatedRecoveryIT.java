@@ -7,6 +7,7 @@ import static io.quorate.testing.SqlAssertions.queryLong;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.quorate.cluster.Deadline;
 import io.quorate.cluster.RouterConfig;
 import io.quorate.cluster.admin.Empty;
 import io.quorate.cluster.admin.NodeApi;
@@ -18,6 +19,9 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -26,7 +30,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RepeatedRecoveryIT {
     private static final String OLD_ID = "g1-n1";
     private static final String CURRENT_ID = "g1-n2";
+    private static final String ABANDONED_ID = "g1-n2";
     private static final String ADDED_ID = "g1-n3";
+    private static final Duration ROUTER_UPDATE_TIME = Duration.ofSeconds(2);
 
     @RegisterExtension
     final ClusterFixture cluster = new ClusterFixture(1).withRouters(1);
@@ -38,12 +44,7 @@ class RepeatedRecoveryIT {
         table.assertCompleteOnEveryMember();
         String backup = cluster.getCluster().getDirectory().resolve("backup").toString();
         cluster.runCommand("backup", "create", GROUP, backup).assertExitCode(0);
-        table.listVoterIds().stream()
-                .filter(id -> !id.equals(OLD_ID))
-                .forEach(id -> cluster.getProcess(id).kill());
-        recoverFrom(OLD_ID);
-        assertThat(readPrimaryId()).isEqualTo(OLD_ID);
-        cluster.getProcess(OLD_ID).kill();
+        recoverAndKillOldNode(table);
         if (isRestore) {
             table.eraseNode(CURRENT_ID);
             cluster.runCommand("backup", "restore", backup, "--to", CURRENT_ID).assertExitCode(0);
@@ -55,15 +56,7 @@ class RepeatedRecoveryIT {
         table.insertRows(10);
         int expectedRowCount = table.readRows(CURRENT_ID).size();
 
-        cluster.startProcess(OLD_ID);
-        ClusterFixture.waitUntil(
-                OLD_ID + " is a primary",
-                () -> cluster.getCluster()
-                        .getClient()
-                        .getAdminClient()
-                        .findStatus(cluster.getConfig().getNode(OLD_ID).httpAddress(), ClusterFixture.TIMEOUT)
-                        .orElseThrow()
-                        .isWritable());
+        startSoleMember(OLD_ID);
 
         assertNewRouterFindsCurrentGroup(expectedRowCount);
         assertThat(table.listVoterIds()).containsExactly(CURRENT_ID);
@@ -93,6 +86,106 @@ class RepeatedRecoveryIT {
         assertThat(countRowsThroughRouter()).isEqualTo(expectedRowCount);
     }
 
+    /** The recovery from {@code ABANDONED_ID} is the latest, but the group continues on {@code OLD_ID}. */
+    @Test
+    void prefersRebuiltGroupToAbandonedRecovery() throws SQLException {
+        RecoveryFixture table = new RecoveryFixture(cluster);
+        abandonLaterRecovery(table);
+        table.addEmptyNodes(List.of(ADDED_ID));
+        int expectedRowCount = table.readRows(OLD_ID).size();
+
+        startSoleMember(ABANDONED_ID);
+
+        assertThat(table.listVoterIds()).containsExactly(OLD_ID, ADDED_ID);
+        assertThat(readPrimaryId()).isEqualTo(OLD_ID);
+        assertThat(cluster.runCommand("status", GROUP).stdout())
+                .contains("nodes=[" + ABANDONED_ID + "] serve the data of another recovery or restore");
+        assertThat(countRowsThroughRouter()).as("the running router").isEqualTo(expectedRowCount);
+        restartRouter();
+        assertThat(countRowsWithDelayedReply(ABANDONED_ID)).as("a new router").isEqualTo(expectedRowCount);
+        restartRouter();
+        assertThat(countRowsThroughRouter()).as("a new router").isEqualTo(expectedRowCount);
+        Throwable readError = catchThrowable(() -> table.readRows(ABANDONED_ID));
+        ExpectedFailure.assertStillFails(
+                "bug-abandoned-recovery-captures-routers",
+                () -> assertThat(readError).as("the error of a direct read").isNotNull());
+    }
+
+    @Test
+    void keepsRouterOnWorkingSoleMember() throws SQLException {
+        RecoveryFixture table = new RecoveryFixture(cluster);
+        abandonLaterRecovery(table);
+        restartRouter();
+        int expectedRowCount = table.readRows(OLD_ID).size();
+        assertThat(countRowsThroughRouter()).isEqualTo(expectedRowCount);
+
+        startSoleMember(ABANDONED_ID);
+
+        Deadline deadline = Deadline.after(ROUTER_UPDATE_TIME);
+        while (!deadline.isExpired()) {
+            assertThat(countRowsThroughRouter()).isEqualTo(expectedRowCount);
+            deadline.sleepAtMost(Duration.ofMillis(100));
+        }
+        restartRouter();
+        long rowCount = countRowsThroughRouter();
+        ExpectedFailure.assertStillFails(
+                "bug-abandoned-recovery-captures-routers",
+                () -> assertThat(rowCount)
+                        .as("a new router beside two sole members")
+                        .isEqualTo(expectedRowCount));
+    }
+
+    /** Afterwards the router has last used {@code ABANDONED_ID}, which is stopped and lacks rows of {@code OLD_ID}. */
+    private void abandonLaterRecovery(RecoveryFixture table) throws SQLException {
+        table.assertCompleteOnEveryMember();
+        recoverAndKillOldNode(table);
+        cluster.startProcess(ABANDONED_ID);
+        recoverFrom(ABANDONED_ID);
+        countRowsThroughRouter();
+        cluster.getProcess(ABANDONED_ID).kill();
+        startSoleMember(OLD_ID);
+        table.insertRows(10);
+    }
+
+    private void recoverAndKillOldNode(RecoveryFixture table) {
+        table.listVoterIds().stream()
+                .filter(id -> !id.equals(OLD_ID))
+                .forEach(id -> cluster.getProcess(id).kill());
+        recoverFrom(OLD_ID);
+        assertThat(readPrimaryId()).isEqualTo(OLD_ID);
+        cluster.getProcess(OLD_ID).kill();
+    }
+
+    private void startSoleMember(String id) {
+        cluster.startProcess(id);
+        ClusterFixture.waitUntil(
+                id + " is a primary",
+                () -> cluster.getCluster()
+                        .getClient()
+                        .getAdminClient()
+                        .findStatus(cluster.getConfig().getNode(id).httpAddress(), ClusterFixture.TIMEOUT)
+                        .orElseThrow()
+                        .isWritable());
+    }
+
+    private void restartRouter() {
+        String id = cluster.getConfig().getRouter(null).id();
+        cluster.getProcess(id).kill();
+        cluster.startProcess(id);
+    }
+
+    /** Pauses node {@code id} for a part of the time for which a router's first login waits. */
+    private long countRowsWithDelayedReply(String id) throws SQLException {
+        cluster.getProcess(id).pause();
+        var resumption = CompletableFuture.runAsync(
+                cluster.getProcess(id)::resume, CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS));
+        try {
+            return countRowsThroughRouter();
+        } finally {
+            resumption.join();
+        }
+    }
+
     /** The router monitors the group from its first login, at which only the old primary answers. */
     private void assertNewRouterFindsCurrentGroup(int expectedRowCount) throws SQLException {
         cluster.getProcess(CURRENT_ID).pause();
@@ -101,7 +194,16 @@ class RepeatedRecoveryIT {
         Duration loginTime = Duration.ofNanos(System.nanoTime() - startNanos);
         cluster.getProcess(CURRENT_ID).resume();
 
-        ClusterFixture.waitUntil("the router uses " + CURRENT_ID, () -> countRowsThroughRouter() == expectedRowCount);
+        // A router in use does not leave a working primary for a sole member.
+        Deadline.after(ROUTER_UPDATE_TIME).sleepAtMost(ROUTER_UPDATE_TIME);
+        long rowCount = countRowsThroughRouter();
+        ExpectedFailure.assertStillFails(
+                "bug-abandoned-recovery-captures-routers",
+                () -> assertThat(rowCount)
+                        .as("a router that started without " + CURRENT_ID)
+                        .isEqualTo(expectedRowCount));
+        restartRouter();
+        assertThat(countRowsWithDelayedReply(CURRENT_ID)).isEqualTo(expectedRowCount);
         assertThat(loginTime).as("the wait for a reply of " + CURRENT_ID).isGreaterThan(Duration.ofMillis(2500));
     }
 
