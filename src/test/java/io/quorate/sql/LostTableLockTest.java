@@ -2,11 +2,12 @@ package io.quorate.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorate.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-/** Checks the time between a step-down and the end of the sessions that held table locks. */
+/** Checks table locks after a step-down. */
 class LostTableLockTest extends EngineTestBase {
     @Test
     void answersReadThatMeetsTheLock() {
@@ -20,5 +21,14 @@ class LostTableLockTest extends EngineTestBase {
         assertThat(reply.thenApply(TestSession.Reply::getSummary))
                 .succeedsWithin(Duration.ofSeconds(20))
                 .isEqualTo("2");
+    }
+
+    @Test
+    void refusesWriteLockOnReplicaAsUnsupported() {
+        engine.stepDown();
+        String reply = engine.openSession().execute("LOCK TABLES t WRITE");
+
+        ExpectedFailure.assertStillFails(
+                "bug-replica-write-lock-error-code", () -> assertThat(reply).isEqualTo("error 1235"));
     }
 }

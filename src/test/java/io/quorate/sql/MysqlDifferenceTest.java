@@ -247,6 +247,15 @@ class MysqlDifferenceTest extends EngineTestBase {
                 "bug-variables-of-two-character-sets", () -> assertThat(reply).isEqualTo("1"));
     }
 
+    @Test
+    void keepsAccessModeOfNextTransactionAcrossSavepointAndAutocommit() {
+        first.executeAll("SET autocommit = 0", "SET TRANSACTION READ ONLY", "SAVEPOINT a", "SET autocommit = 1");
+        String reply = first.execute("INSERT INTO t (name) VALUES ('c')");
+
+        ExpectedFailure.assertStillFails(
+                "bug-savepoint-begins-transaction", () -> assertThat(reply).isEqualTo("error 1792"));
+    }
+
     /** Returns a session with the state of {@code first}, as a router restores it. */
     private TestSession moveFirstSession() {
         byte[] state = first.callSession(Session::exportState);
