@@ -29,3 +29,6 @@ Preferring any larger group: the original group would outrank an ordinary recove
 **Tests.** `ReportedMembershipTest`, and `prefersRebuiltGroupToAbandonedRecovery` and `keepsRouterOnWorkingSoleMember` in `RepeatedRecoveryIT`, which has the expected failures too.
 Its `followsLatestRecoveryOrRestore` required the move between two working sole members that loses writes here. That assertion is now an expected failure, and the test also requires
 the right rows at the first login of a new router whose reply from the later recovery is delayed.
+
+A model that tested this fix showed the second cost on real processes, with a router that started while the current sole member was paused. It also judged that test weaker than before.
+The fix stays: without it, a returning node captures routers that are in use and can reach their primary; with it, only a router that starts while the current node is unreachable.

@@ -16,6 +16,9 @@ No run lost a write, answered a read wrongly or left nodes that differ. None met
 An earlier series against 7c845c6, on a busier host, gave 135,396, 164,278 and 232,267 rows/s for 6b45cd6. The fixed build's first run completed only 90.5% of its load, with a write p99 of 705 ms, and its
 rate was not recorded; the others reached 172,371 and 259,184. All six were correct.
 
+A later series against 46ebdaf gave 132,184, 247,345 and 280,860 rows/s for 6b45cd6, and 151,356, 265,861 and 253,596 for the fixed build. The write gaps were 133, 89 and 84 ms, against 137, 93 and 89.
+The host was busy during the first pair. All six were correct, and none met the latency limits.
+
 ## Availability
 
 - A replica refuses reads and logins after 30 s of lag or silence.

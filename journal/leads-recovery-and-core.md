@@ -22,3 +22,15 @@ Two models listed these suspicions without running them. A third followed each b
 
 Not followed, because they concern memory or disk space and no answer: `EntryLoader` bounds its chunks by count, the MANIFEST has RocksDB's default size limit,
 and a drop of shared tables once freed no space for 45 s. The one build that was discarded as invalid in a run with damaged files left no cause to examine.
+
+## Open leads from the tests of 68b6752 to 46ebdaf
+
+Seen, without a control:
+
+- Under migrations without a pause, a node that had lost its log or tables was left out of each cut-over and downloaded snapshots for over 90 s, in three of three runs on an overloaded machine. It caught up when they stopped.
+- One failover to a current replica took 8.9 s on a shared machine. No logs were kept.
+- Under a costly new `CHECK`, a killed node replayed about 270 entries for 100 s, because only log bytes bound a replay.
+- After a recovery from the only upgraded node, `node add` of 6b45cd6 nodes fails until they are upgraded.
+
+From the code only: a slow name lookup of a dead non-member may block a router's event loop; a recovery by 6b45cd6 ranks below an earlier one by 0.2.0; a node can be promoted while
+`SuccessorMonitor` delays its SQL listener; a `retry` after an early `complete` is not postponed; a rollout that one group has completed and reverted may exit with 0.

@@ -30,3 +30,14 @@ Models that tested the SQL engine and the importer left these suspicions without
 | Source keys `-0e0` and `0e0` overwrite each other | InnoDB refuses the second as a duplicate, also in a composite key |
 | A JSON double is refused because it does not round-trip | Not reproduced in an import. The imprecise parser is MySQL's: it changed the last digit of 344 of 2,000 random doubles, and Quorate keeps them. An import reads the shortest text of the stored double. |
 | A paused primary holds the source's writes for 5 s | True by `SourceConnection.lockTable`, and now documented. No data is affected. |
+
+## Open leads from the tests of 68b6752 to 46ebdaf
+
+Each was seen once, without a script:
+
+- `SELECT ... WHERE 1 = 0` takes the transaction's snapshot; MySQL takes none.
+- An upsert of an existing row in a table that is newer than the snapshot succeeds; MySQL gives 1412.
+- Under a `READ` lock that is held across `import complete`, `FOR SHARE` and `INSERT ... SELECT` saw a row that a plain read did not.
+- Beside concurrent explicit ids, `REPLACE` and upserts with generated ids got 1062. MySQL was not compared.
+- With `useCursorFetch`, Connector/J reports a query timeout as error 1317.
+- Differential seed 910003: `ADD CHECK (NOT (c NOT IN ('_', '\0')))` on an integer gets 3819, and 1292 in MySQL.

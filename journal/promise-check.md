@@ -188,6 +188,18 @@ and 50 on d41fc5f. All nodes were equal after each. The only newer state that a 
 **Reading the code found one wrong answer**, which the same model fixed in dac79ff. After a promotion, a table without a primary key could give a new row the id of its
 deleted last row. The inserting transaction then missed the deleted row in its snapshot.
 
+## The checks for 0.2.0
+
+Two models that wrote no fix recorded clients on a shared machine. Their checkers detected all 6 and all 14 corruptions that they seeded in a record.
+
+| Commit | Operations | Fault rounds | Result |
+|---|---|---|---|
+| 68b6752 | 1,074,463 | 62 | [Two reads got an error](bug-table-lock-fails-replica-reads.md) |
+| 46ebdaf | 379,800 | 19 | [One wrong error code](bug-replica-write-lock-error-code.md), and two [slow catch-ups](leads-recovery-and-core.md) |
+
+Neither found a lost write or a wrong row. They covered P1 to P5 and parts of the other promises on replication, reads, migrations, SQL and routers. They did not cover power loss, clocks,
+time and rate bounds, several routers, imports, security or upgrades.
+
 ## Not checked
 
 - No run with faults sustained the peak of 30,000 writes/s.
