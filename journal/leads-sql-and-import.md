@@ -40,4 +40,3 @@ Each was seen once, without a script:
 - Under a `READ` lock that is held across `import complete`, `FOR SHARE` and `INSERT ... SELECT` saw a row that a plain read did not.
 - Beside concurrent explicit ids, `REPLACE` and upserts with generated ids got 1062. MySQL was not compared.
 - With `useCursorFetch`, Connector/J reports a query timeout as error 1317.
-- Differential seed 910003: `ADD CHECK (NOT (c NOT IN ('_', '\0')))` on an integer gets 3819, and 1292 in MySQL.

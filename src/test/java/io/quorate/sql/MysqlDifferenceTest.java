@@ -256,6 +256,24 @@ class MysqlDifferenceTest extends EngineTestBase {
                 "bug-savepoint-begins-transaction", () -> assertThat(reply).isEqualTo("error 1792"));
     }
 
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '"',
+            value = {
+                "INSERT INTO u (elapsed) VALUES (' 0\\t1') | error 1292",
+                "SELECT n FROM u WHERE created <= '\\0' | error 1525"
+            })
+    void rejectsStringWithControlCharacterLikeMysql(String statement, String expectedReply) {
+        first.executeAll(
+                "CREATE TABLE u (n BIGINT NOT NULL, created DATETIME, elapsed TIME(3))",
+                "INSERT INTO u (n) VALUES (1)");
+        String reply = first.execute(statement);
+
+        ExpectedFailure.assertStillFails(
+                "bug-control-characters-in-values", () -> assertThat(reply).isEqualTo(expectedReply));
+    }
+
     /** Returns a session with the state of {@code first}, as a router restores it. */
     private TestSession moveFirstSession() {
         byte[] state = first.callSession(Session::exportState);

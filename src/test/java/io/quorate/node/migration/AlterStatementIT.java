@@ -14,6 +14,7 @@ import io.quorate.cluster.admin.migration.GroupMigration.State;
 import io.quorate.cluster.admin.migration.MigrationApi;
 import io.quorate.cluster.security.Credentials;
 import io.quorate.testing.ClusterFixture;
+import io.quorate.testing.ExpectedFailure;
 import io.quorate.workload.group.GroupAdmin;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -204,6 +205,20 @@ class AlterStatementIT {
                             .get())
                     .isEqualTo(3572);
             table.runControl("complete", "--wait").assertExitCode(0);
+        }
+    }
+
+    @Test
+    void rejectsCheckOfInvalidNumbersLikeMysql() throws Exception {
+        try (Connection connection = new MigratingTable(CLUSTER).connectToPrimary()) {
+            executeSql(connection, "CREATE TABLE u (n BIGINT NOT NULL)", "INSERT INTO u VALUES (1)");
+            int errorCode = startStatement(connection, "ALTER TABLE u ADD CHECK (NOT (n NOT IN ('_', '\\0')))")
+                    .get();
+
+            assertThat(errorCode).isIn(1292, 3819);
+            ExpectedFailure.assertStillFails(
+                    "bug-control-characters-in-values",
+                    () -> assertThat(errorCode).isEqualTo(1292));
         }
     }
 
