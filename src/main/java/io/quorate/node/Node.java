@@ -25,6 +25,7 @@ import io.quorate.node.admin.ImportEndpoints;
 import io.quorate.node.admin.RecoveryEndpoints;
 import io.quorate.node.admin.SuccessorMonitor;
 import io.quorate.node.admin.TrafficMonitor;
+import io.quorate.node.admin.UsageMarker;
 import io.quorate.node.check.CheckContext;
 import io.quorate.node.check.CheckService;
 import io.quorate.node.disk.DiskManager;
@@ -90,6 +91,7 @@ public final class Node implements AutoCloseable {
     private final DiskSpace diskSpace = new DiskSpace();
     private final DiskMeter diskMeter;
     private final DrainMarker drainMarker;
+    private final UsageMarker usageMarker;
     private final NodeStorage storage;
     private final Store store;
     private final TlsContexts tls;
@@ -114,6 +116,7 @@ public final class Node implements AutoCloseable {
         }
 
         drainMarker = new DrainMarker(options.config().dataDirectory());
+        usageMarker = new UsageMarker(options.config().dataDirectory());
         NodeConfig config = options.config();
         DataDirectory directory = options.getDataDirectory();
         Path witnessDirectory =
@@ -156,7 +159,7 @@ public final class Node implements AutoCloseable {
                         snapshots,
                         events,
                         this::recordSyncLatency,
-                        traffic::recordWrite,
+                        this::recordWrite,
                         this::haltOnFailure));
     }
 
@@ -211,6 +214,7 @@ public final class Node implements AutoCloseable {
         driver.getWriteAdmission()
                 .setTableBytesEstimator(
                         new WriteSizeEstimator(store::getCatalog, migrations::findQueueHead)::estimateTableBytes);
+        long initialEpoch = storage.getLogFiles().getRecoveredState().state().epoch();
         startReplication(engine);
         resources.register(disk).start();
         resources.register(checks).startTasks(migrations::isBuildRunning);
@@ -218,9 +222,11 @@ public final class Node implements AutoCloseable {
                 "move keyspaces", KEYSPACE_MOVE_INTERVAL, new KeyspaceMover(store, applyLoop)::runRound));
         migrations.start();
         resources.register(imports);
-        resources.register(SuccessorMonitor.start(options.group(), options.credentials(), driver.getReplica()));
+        AdminService.Dependencies adminDependencies = createAdminDependencies(checks, migrations, disk, imports);
+        resources.register(
+                SuccessorMonitor.start(options.group(), options.credentials(), adminDependencies, initialEpoch));
         startSqlListener(engine, accounts, routes);
-        startAdminServer(routes, checks, migrations, disk, imports);
+        startAdminServer(routes, checks, adminDependencies);
         if (options.memoryProfile() == MemoryProfile.STANDARD) {
             WarmUpTask warmUp = resources.register(new WarmUpTask(
                     options.getDataDirectory().getWarmUpDirectory(),
@@ -289,35 +295,29 @@ public final class Node implements AutoCloseable {
         }
     }
 
-    private void startAdminServer(
-            HttpRoutes routes,
-            CheckService checks,
-            MigrationService migrations,
-            DiskManager disk,
-            ImportService imports) {
+    private AdminService.Dependencies createAdminDependencies(
+            CheckService checks, MigrationService migrations, DiskManager disk, ImportService imports) {
         FaultInjection faults = options.faultInjectionEnabled() ? driver.getFaultInjection() : null;
-        AdminService.registerRoutes(
-                routes,
-                registry,
-                new AdminService.Dependencies(
-                        options.config(),
-                        driver.getReplica(),
-                        createdEngine.join(),
-                        store,
-                        tls,
-                        traffic,
-                        drainMarker,
-                        events::listEvents,
-                        () -> Stream.of(
-                                        checks.listAlerts(),
-                                        disk.listAlerts(),
-                                        migrations.listAlerts(),
-                                        imports.listAlerts())
-                                .flatMap(List::stream)
-                                .toList(),
-                        diskSpace,
-                        diskMeter,
-                        faults));
+        return new AdminService.Dependencies(
+                options.config(),
+                driver.getReplica(),
+                createdEngine.join(),
+                store,
+                tls,
+                traffic,
+                drainMarker,
+                usageMarker,
+                events::listEvents,
+                () -> Stream.of(checks.listAlerts(), disk.listAlerts(), migrations.listAlerts(), imports.listAlerts())
+                        .flatMap(List::stream)
+                        .toList(),
+                diskSpace,
+                diskMeter,
+                faults);
+    }
+
+    private void startAdminServer(HttpRoutes routes, CheckService checks, AdminService.Dependencies dependencies) {
+        AdminService.registerRoutes(routes, registry, dependencies);
         RecoveryEndpoints.registerRoutes(routes, driver.getReplica(), snapshotServer, checks);
         resources.register(HttpServer.start(options.config().httpAddress(), tls, routes));
     }
@@ -335,6 +335,11 @@ public final class Node implements AutoCloseable {
 
     private void exportSnapshot(Path target) {
         builds.join().exportBuilds(target, () -> store.createCheckpoint(target));
+    }
+
+    private void recordWrite(long latencyNanos) {
+        traffic.recordWrite(latencyNanos);
+        usageMarker.recordWrite();
     }
 
     private void recordSyncLatency(long nanos) {

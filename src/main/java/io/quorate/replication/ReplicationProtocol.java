@@ -96,8 +96,8 @@ public interface ReplicationProtocol {
     /** If no sufficient set is reachable, makes this node the only member of a {@link Succession successor group}. */
     void recoverGroup(Instant recoveryTime, Consumer<OperationResult> callback);
 
-    /** Retires this node if {@code primary} accepts writes for a {@link Succession successor} that is larger than its group. */
-    void onObservedPrimary(NodeId primary, long groupId, long epoch, int voterCount);
+    /** Retires this node in favor of the group of {@code successorMember}, unless a recovery has ended {@code groupId}. */
+    void retireFromGroup(long groupId, NodeId successorMember);
 
     ReplicationStatus getStatus();
 }

@@ -64,6 +64,13 @@ public final class ClusterClient implements AutoCloseable {
         return Parallel.mapAll(groups, group -> readGroup(group, deadline));
     }
 
+    /** Returns the statuses of those {@code nodes} that answer and are not empty, whatever their group identity. */
+    public List<NodeStatus> readStatuses(List<GroupMember> nodes) {
+        Map<String, NodeView> replies = new HashMap<>();
+        readMissingNodes(nodes, replies, startStatusDeadline(STATUS_TIMEOUT));
+        return listMemberStatuses(replies);
+    }
+
     /** Asks every member of {@code group} for its status, in parallel. */
     public GroupView readGroup(GroupConfig group) {
         return readGroup(group, startStatusDeadline(STATUS_TIMEOUT));
@@ -75,13 +82,9 @@ public final class ClusterClient implements AutoCloseable {
         List<GroupMember> previous = knownMembers.getOrDefault(group.name(), configured);
         Map<String, NodeView> replies = new HashMap<>();
         readMissingNodes(Stream.concat(previous.stream(), configured.stream()).toList(), replies, deadline);
-        List<NodeStatus> statuses = replies.values().stream()
-                .map(NodeView::status)
-                .filter(Objects::nonNull)
-                .filter(status -> !status.members().isEmpty())
-                .toList();
+        List<NodeStatus> statuses = listMemberStatuses(replies);
         Optional<NodeStatus> newest = statuses.stream()
-                .filter(status -> !isAbandonedRecovery(status, statuses))
+                .filter(status -> !ReportedIdentity.isSuperseded(status, statuses))
                 .max(Comparator.comparingLong(NodeStatus::epoch)
                         .thenComparingLong(NodeStatus::commitIndex)
                         .thenComparing(NodeStatus::isWritable));
@@ -103,16 +106,18 @@ public final class ClusterClient implements AutoCloseable {
         return view;
     }
 
-    private static boolean isAbandonedRecovery(NodeStatus candidate, List<NodeStatus> statuses) {
-        ReportedMembership membership = ReportedMembership.fromStatus(candidate);
-        return statuses.stream()
-                .filter(NodeStatus::isServing)
-                .anyMatch(status -> ReportedMembership.fromStatus(status).outranksLaterRecovery(membership));
+    private static List<NodeStatus> listMemberStatuses(Map<String, NodeView> replies) {
+        return replies.values().stream()
+                .map(NodeView::status)
+                .filter(Objects::nonNull)
+                .filter(status -> !status.members().isEmpty())
+                .toList();
     }
 
     private static List<String> findForeignNodeIds(List<NodeStatus> statuses, NodeStatus newest) {
         return statuses.stream()
-                .filter(status -> status.isServing() && !Objects.equals(status.groupId(), newest.groupId()))
+                .filter(status -> !Objects.equals(status.groupId(), newest.groupId()))
+                .filter(status -> status.isServing() || ReportedIdentity.isOtherSuccessor(status, newest, statuses))
                 .map(NodeStatus::id)
                 .sorted()
                 .toList();

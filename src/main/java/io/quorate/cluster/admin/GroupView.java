@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * The members of a group and what each reported at about the same time.
  *
  * @param missingMembers the nodes of the cluster file that are not members, if the group is smaller than the file says
- * @param foreignNodeIds the nodes that serve under another group identity, as those of an earlier recovery can
+ * @param foreignNodeIds the nodes that serve under another group identity, or hold another recovery or restore
  */
 public record GroupView(String name, List<NodeView> nodes, List<String> missingMembers, List<String> foreignNodeIds) {
     public GroupView(String name, List<NodeView> nodes) {

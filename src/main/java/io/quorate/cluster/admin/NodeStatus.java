@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param applyLagSeconds the age of the oldest committed entry that is not applied
  * @param members empty until the node has created or joined its group
  * @param alerts conditions that only this node knows of, such as a verification mismatch
+ * @param usage null on a node of an earlier release
  */
 public record NodeStatus(
         String id,
@@ -36,7 +37,8 @@ public record NodeStatus(
         List<GroupMember> members,
         List<Alert> alerts,
         Resources resources,
-        Traffic traffic) {
+        Traffic traffic,
+        @Nullable Usage usage) {
     /** The epochs of a restored or recovered group start at a multiple of this one. */
     private static final long FIRST_RESTORED_EPOCH = 1_000_000;
 
@@ -95,6 +97,15 @@ public record NodeStatus(
             double readsPerSecond,
             @Nullable Double writeP99Millis,
             @Nullable Double readP99Millis) {}
+
+    /**
+     * When the node committed a write as the primary, or began or joined a recovered or restored group.
+     *
+     * @param startTime the first such time of this process
+     * @param lastUseTime the last such time of any process, recorded only while the node looks for other identities
+     */
+    public record Usage(
+            @Nullable Instant startTime, @Nullable Instant lastUseTime) {}
 
     /** Returns whether the node is the primary, or follows it and serves reads. */
     public boolean isServing() {

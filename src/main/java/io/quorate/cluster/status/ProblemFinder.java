@@ -76,7 +76,7 @@ final class ProblemFinder {
                 view.listVoterStatuses(Trust.STALE).size() == view.listVoters().size();
         if (!view.foreignNodeIds().isEmpty()) {
             addCriticalProblem(
-                    "nodes=%s serve the data of another recovery or restore; compare the data, stop the outdated nodes and restart the routers"
+                    "nodes=%s hold the data of another recovery or restore; compare the data, stop the outdated nodes and restart the routers"
                             .formatted(view.foreignNodeIds()),
                     null);
         } else if (!view.missingMembers().isEmpty() && !allStale) {

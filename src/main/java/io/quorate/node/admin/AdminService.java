@@ -35,6 +35,7 @@ public final class AdminService {
             TlsContexts tls,
             TrafficMonitor traffic,
             DrainMarker drainMarker,
+            UsageMarker usageMarker,
             Supplier<List<GroupEvent>> events,
             Supplier<List<NodeStatus.Alert>> alerts,
             DiskSpace diskSpace,

@@ -55,7 +55,8 @@ final class StatusReader {
                         .toList(),
                 node.alerts().get(),
                 measureResources(),
-                node.traffic().sampleTraffic());
+                node.traffic().sampleTraffic(),
+                node.usageMarker().getUsage());
     }
 
     private NodeStatus.Resources measureResources() {
@@ -91,7 +92,7 @@ final class StatusReader {
         return applyLag.compareTo(LAG_THRESHOLD) > 0 ? State.LAGGING : State.STREAMING;
     }
 
-    private static GroupMember describeMember(Member member) {
+    static GroupMember describeMember(Member member) {
         return GroupMember.decodeDescriptor(member.id().name(), member.descriptor(), member.voter());
     }
 }

@@ -58,9 +58,8 @@ public interface Replica {
 
     CompletableFuture<OperationResult> recoverGroup(Instant recoveryTime);
 
-    /** Calls {@link io.quorate.replication.ReplicationProtocol#onObservedPrimary}, and returns the status after it. */
-    CompletableFuture<ReplicationStatus> recordObservedPrimary(
-            NodeId primary, long groupId, long epoch, int voterCount);
+    /** Calls {@link io.quorate.replication.ReplicationProtocol#retireFromGroup}, and returns the status after it. */
+    CompletableFuture<ReplicationStatus> retireFromGroup(long groupId, NodeId successorMember);
 
     /** Installs a peer's tables unless apply reaches {@code minimumIndex} first. */
     void requestSnapshot(long minimumIndex);

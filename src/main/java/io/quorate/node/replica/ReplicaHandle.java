@@ -127,10 +127,9 @@ final class ReplicaHandle implements Replica, FaultInjection {
     }
 
     @Override
-    public CompletableFuture<ReplicationStatus> recordObservedPrimary(
-            NodeId primary, long groupId, long epoch, int voterCount) {
+    public CompletableFuture<ReplicationStatus> retireFromGroup(long groupId, NodeId successorMember) {
         return callProtocol(callback -> {
-            protocol.onObservedPrimary(primary, groupId, epoch, voterCount);
+            protocol.retireFromGroup(groupId, successorMember);
             callback.accept(protocol.getStatus());
         });
     }

@@ -1,6 +1,5 @@
 package io.quorate.replication.protocol;
 
-import io.quorate.replication.DurableState;
 import io.quorate.replication.EntryKind;
 import io.quorate.replication.LogBase;
 import io.quorate.replication.LogPosition;
@@ -106,22 +105,14 @@ final class GroupRecovery {
             node.send(sender, new ProbeReply(0, false, node.createReport()));
         }
         // A successor starts on a member. Any other sender may be left over from a group that this one has replaced.
-        return node.getMembership().findMember(sender) != null && retireIfSucceeded(sender, envelope.epoch());
+        return node.getMembership().findMember(sender) != null
+                && Succession.isSuccessor(envelope.epoch(), node.getEpoch())
+                && retireFromGroup(node.getGroupId(), sender);
     }
 
-    /**
-     * Handles a working primary of any group, and returns whether it has retired this node. Epoch ranges depend on clocks,
-     * so the other group must also be the larger one: a single old node never is.
-     */
-    boolean onObservedPrimary(NodeId primary, long groupId, long epoch, int voterCount) {
-        return node.getGroupId() != DurableState.NO_GROUP
-                && groupId != node.getGroupId()
-                && voterCount > node.getMembership().members().size()
-                && retireIfSucceeded(primary, epoch);
-    }
-
-    private boolean retireIfSucceeded(NodeId foreignMember, long foreignEpoch) {
-        if (successorMember != null || !Succession.isSuccessor(foreignEpoch, node.getEpoch())) {
+    /** Returns whether this call has retired the node, which it does only if the node is still in {@code groupId}. */
+    boolean retireFromGroup(long groupId, NodeId foreignMember) {
+        if (successorMember != null || groupId != node.getGroupId()) {
             return false;
         }
         successorMember = foreignMember;

@@ -125,8 +125,8 @@ public final class ReplicationEngine implements ReplicationProtocol {
     }
 
     @Override
-    public void onObservedPrimary(NodeId primary, long groupId, long epoch, int voterCount) {
-        if (recovery.onObservedPrimary(primary, groupId, epoch, voterCount)) {
+    public void retireFromGroup(long groupId, NodeId successorMember) {
+        if (recovery.retireFromGroup(groupId, successorMember)) {
             publishRetirement();
             publishExclusion();
         }

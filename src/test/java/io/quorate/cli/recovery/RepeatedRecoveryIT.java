@@ -14,10 +14,13 @@ import io.quorate.cluster.admin.NodeApi;
 import io.quorate.cluster.security.Credentials;
 import io.quorate.testing.ClusterFixture;
 import io.quorate.testing.ExpectedFailure;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -56,30 +59,19 @@ class RepeatedRecoveryIT {
         table.insertRows(10);
         int expectedRowCount = table.readRows(CURRENT_ID).size();
 
-        startSoleMember(OLD_ID);
+        cluster.startProcess(OLD_ID);
 
+        assertRetired(table, OLD_ID);
         assertNewRouterFindsCurrentGroup(expectedRowCount);
         assertThat(table.listVoterIds()).containsExactly(CURRENT_ID);
         assertThat(readPrimaryId()).isEqualTo(CURRENT_ID);
         assertThat(cluster.runCommand("status", GROUP).stdout())
-                .contains("nodes=[" + OLD_ID + "] serve the data of another recovery or restore")
+                .contains("nodes=[" + OLD_ID + "] hold the data of another recovery or restore")
                 .doesNotContain("empty");
-        Throwable readError = catchThrowable(() -> table.readRows(OLD_ID));
-        ExpectedFailure.assertStillFails(
-                "bug-former-sole-member-stays-primary",
-                () -> assertThat(readError)
-                        .as("the error of a read while the successor has one member")
-                        .isNotNull());
 
         table.addEmptyNodes(List.of(ADDED_ID));
 
-        String expectedReason = "the group was recovered or restored without node " + OLD_ID;
-        table.waitForReadRefusal(cluster.getConfig().getNode(OLD_ID), expectedReason);
-        assertSqlError(1290, () -> {
-            try (Connection connection = cluster.connectToNode(OLD_ID)) {
-                executeSql(connection, "DELETE FROM shop.items");
-            }
-        });
+        assertRetired(table, OLD_ID);
         table.addEmptyNodes(List.of(OLD_ID));
         assertThat(table.listVoterIds()).hasSize(3);
         table.assertCompleteOnEveryMember();
@@ -94,21 +86,18 @@ class RepeatedRecoveryIT {
         table.addEmptyNodes(List.of(ADDED_ID));
         int expectedRowCount = table.readRows(OLD_ID).size();
 
-        startSoleMember(ABANDONED_ID);
+        cluster.startProcess(ABANDONED_ID);
 
         assertThat(table.listVoterIds()).containsExactly(OLD_ID, ADDED_ID);
         assertThat(readPrimaryId()).isEqualTo(OLD_ID);
         assertThat(cluster.runCommand("status", GROUP).stdout())
-                .contains("nodes=[" + ABANDONED_ID + "] serve the data of another recovery or restore");
+                .contains("nodes=[" + ABANDONED_ID + "] hold the data of another recovery or restore");
         assertThat(countRowsThroughRouter()).as("the running router").isEqualTo(expectedRowCount);
         restartRouter();
         assertThat(countRowsWithDelayedReply(ABANDONED_ID)).as("a new router").isEqualTo(expectedRowCount);
         restartRouter();
         assertThat(countRowsThroughRouter()).as("a new router").isEqualTo(expectedRowCount);
-        Throwable readError = catchThrowable(() -> table.readRows(ABANDONED_ID));
-        ExpectedFailure.assertStillFails(
-                "bug-abandoned-recovery-captures-routers",
-                () -> assertThat(readError).as("the error of a direct read").isNotNull());
+        assertRetired(table, ABANDONED_ID);
     }
 
     @Test
@@ -119,7 +108,7 @@ class RepeatedRecoveryIT {
         int expectedRowCount = table.readRows(OLD_ID).size();
         assertThat(countRowsThroughRouter()).isEqualTo(expectedRowCount);
 
-        startSoleMember(ABANDONED_ID);
+        cluster.startProcess(ABANDONED_ID);
 
         Deadline deadline = Deadline.after(ROUTER_UPDATE_TIME);
         while (!deadline.isExpired()) {
@@ -127,12 +116,71 @@ class RepeatedRecoveryIT {
             deadline.sleepAtMost(Duration.ofMillis(100));
         }
         restartRouter();
-        long rowCount = countRowsThroughRouter();
+        assertThat(countRowsThroughRouter())
+                .as("a new router beside two sole members")
+                .isEqualTo(expectedRowCount);
+        assertRetired(table, ABANDONED_ID);
+        assertThat(table.listVoterIds()).containsExactly(OLD_ID);
+    }
+
+    @Test
+    void keepsLastWrittenRecoveryAfterItsRestart() throws SQLException {
+        RecoveryFixture table = new RecoveryFixture(cluster);
+        abandonLaterRecovery(table);
+        Instant writeTime = Instant.now();
+        table.insertRows(1);
+        Path marker = cluster.getConfig().getNode(OLD_ID).dataDirectory().resolve("last-use");
+        ClusterFixture.waitUntil(
+                "the write's time is saved",
+                () -> Files.exists(marker)
+                        && Instant.parse(Files.readString(marker)).isAfter(writeTime));
+        cluster.getProcess(OLD_ID).kill();
+        startSoleMember(OLD_ID);
+
+        cluster.startProcess(ABANDONED_ID);
+
+        assertRetired(table, ABANDONED_ID);
+        assertThat(table.listVoterIds()).containsExactly(OLD_ID);
+        table.assertCompleteOnEveryMember();
+    }
+
+    @Test
+    void retiresEarlierRecoveryThatStartsFirst() throws SQLException {
+        RecoveryFixture table = new RecoveryFixture(cluster);
+        table.assertCompleteOnEveryMember();
+        recoverAndKillOldNode(table);
+        cluster.startProcess(CURRENT_ID);
+        recoverFrom(CURRENT_ID);
+        table.insertRows(10);
+        cluster.getProcess(CURRENT_ID).kill();
+        cluster.startProcess(OLD_ID);
+        Throwable error = catchThrowable(() -> table.readRows(cluster.waitForPrimary(GROUP)));
         ExpectedFailure.assertStillFails(
-                "bug-abandoned-recovery-captures-routers",
-                () -> assertThat(rowCount)
-                        .as("a new router beside two sole members")
-                        .isEqualTo(expectedRowCount));
+                "bug-former-sole-member-stays-primary",
+                () -> assertThat(error)
+                        .as("the error of a read while the successor is unreachable")
+                        .isNotNull());
+
+        startSoleMember(CURRENT_ID);
+
+        assertRetired(table, OLD_ID);
+        table.assertCompleteOnEveryMember();
+        cluster.getProcess(CURRENT_ID).kill();
+        cluster.getProcess(OLD_ID).kill();
+        cluster.startProcess(OLD_ID);
+        assertSqlError(1290, () -> table.readRows(OLD_ID));
+        recoverFrom(OLD_ID);
+        assertThat(table.readRows(OLD_ID)).hasSize(5000);
+    }
+
+    private void assertRetired(RecoveryFixture table, String id) {
+        table.waitForReadRefusal(
+                cluster.getConfig().getNode(id), "the group was recovered or restored without node " + id);
+        assertSqlError(1290, () -> {
+            try (Connection connection = cluster.connectToNode(id)) {
+                executeSql(connection, "DELETE FROM shop.items");
+            }
+        });
     }
 
     /** Afterwards the router has last used {@code ABANDONED_ID}, which is stopped and lacks rows of {@code OLD_ID}. */
@@ -186,25 +234,19 @@ class RepeatedRecoveryIT {
         }
     }
 
-    /** The router monitors the group from its first login, at which only the old primary answers. */
+    /** The router monitors the group from its first login, at which only the old node answers. */
     private void assertNewRouterFindsCurrentGroup(int expectedRowCount) throws SQLException {
         cluster.getProcess(CURRENT_ID).pause();
-        long startNanos = System.nanoTime();
-        countRowsThroughRouter();
-        Duration loginTime = Duration.ofNanos(System.nanoTime() - startNanos);
+        assertSqlError(1290, this::countRowsThroughRouter);
         cluster.getProcess(CURRENT_ID).resume();
 
-        // A router in use does not leave a working primary for a sole member.
-        Deadline.after(ROUTER_UPDATE_TIME).sleepAtMost(ROUTER_UPDATE_TIME);
-        long rowCount = countRowsThroughRouter();
-        ExpectedFailure.assertStillFails(
-                "bug-abandoned-recovery-captures-routers",
-                () -> assertThat(rowCount)
-                        .as("a router that started without " + CURRENT_ID)
-                        .isEqualTo(expectedRowCount));
+        ClusterFixture.waitUntil(
+                "the router has a primary", () -> catchThrowable(this::countRowsThroughRouter) == null);
+        assertThat(countRowsThroughRouter())
+                .as("a router that started without " + CURRENT_ID)
+                .isEqualTo(expectedRowCount);
         restartRouter();
         assertThat(countRowsWithDelayedReply(CURRENT_ID)).isEqualTo(expectedRowCount);
-        assertThat(loginTime).as("the wait for a reply of " + CURRENT_ID).isGreaterThan(Duration.ofMillis(2500));
     }
 
     private long countRowsThroughRouter() throws SQLException {

@@ -120,7 +120,8 @@ public final class GroupViewBuilder {
                 List.of(),
                 List.of(),
                 new NodeStatus.Resources(diskFreeBytes, 1L << 30, false, Instant.MAX, hostLoads.get(number)),
-                new NodeStatus.Traffic(state == State.RUNNING ? writesPerSecond : 0, 0, null, null));
+                new NodeStatus.Traffic(state == State.RUNNING ? writesPerSecond : 0, 0, null, null),
+                null);
         return new GroupView.NodeView(member, status, null);
     }
 }

@@ -1,0 +1,112 @@
+package io.quorate.cluster.admin;
+
+import static io.quorate.cluster.admin.NodeStatus.computeEpochRange;
+
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * The statuses of the nodes that have one group identity. Repeated recoveries and restores can leave several identities
+ * under one group name, and nodes and commands use this ranking to agree on the current one.
+ */
+public record ReportedIdentity(List<NodeStatus> statuses) {
+    /** Returns a writable primary among {@code statuses} whose identity outranks that of {@code node}, which is one of them. */
+    public static Optional<NodeStatus> findOutrankingPrimary(NodeStatus node, List<NodeStatus> statuses) {
+        return streamForeignPrimaries(node, statuses)
+                .filter(primary -> selectIdentity(primary, statuses).outranksIdentity(selectIdentity(node, statuses)))
+                .findAny();
+    }
+
+    /** Returns whether {@code node} has retired, or is about to. */
+    static boolean isSuperseded(NodeStatus node, List<NodeStatus> statuses) {
+        return node.trust() == NodeStatus.Trust.STALE
+                ? streamForeignPrimaries(node, statuses).findAny().isPresent()
+                : findOutrankingPrimary(node, statuses).isPresent();
+    }
+
+    /** Returns whether {@code node} holds a recovery or restore that the group of {@code current} was not recovered from. */
+    static boolean isOtherSuccessor(NodeStatus node, NodeStatus current, List<NodeStatus> statuses) {
+        return node.getRestoreId() != null
+                && !selectIdentity(node, statuses).listsNodeOf(selectIdentity(current, statuses));
+    }
+
+    private static Stream<NodeStatus> streamForeignPrimaries(NodeStatus node, List<NodeStatus> statuses) {
+        return statuses.stream()
+                .filter(status -> status.isWritable()
+                        && status.group().equals(node.group())
+                        && !Objects.equals(status.groupId(), node.groupId()));
+    }
+
+    private static ReportedIdentity selectIdentity(NodeStatus node, List<NodeStatus> statuses) {
+        return new ReportedIdentity(statuses.stream()
+                .filter(status -> Objects.equals(status.groupId(), node.groupId()))
+                .toList());
+    }
+
+    private boolean outranksIdentity(ReportedIdentity other) {
+        long rangeDifference = getEpochRange() - other.getEpochRange();
+        // Earlier releases give two recoveries of one group the same range, so that neither is the later one.
+        return rangeDifference > 0
+                ? !other.continuesAfter(this)
+                : continuesAfter(other) && (rangeDifference < 0 || !other.continuesAfter(this));
+    }
+
+    /** Returns whether the operator has abandoned {@code later}, and continued with this recovery or restore. */
+    private boolean continuesAfter(ReportedIdentity later) {
+        if (getEpochRange() == 0 || listsNodeOf(later) || countMembers() < later.countMembers()) {
+            return false;
+        }
+        if (streamUsages().findAny().isEmpty() || later.streamUsages().findAny().isEmpty()) {
+            return countMembers() > later.countMembers();
+        }
+        Instant laterUseStart = later.findUseStart().orElse(null);
+        if (laterUseStart != null) {
+            return countMembers() > later.countMembers()
+                    && findUseStart().filter(laterUseStart::isBefore).isPresent();
+        }
+        return findUseStart().isPresent() || getLastUseTime().isAfter(later.getLastUseTime());
+    }
+
+    private NodeStatus getNewestStatus() {
+        return statuses.stream()
+                .max(Comparator.comparingLong(NodeStatus::epoch).thenComparingLong(NodeStatus::commitIndex))
+                .orElseThrow();
+    }
+
+    private long getEpochRange() {
+        return computeEpochRange(getNewestStatus().epoch());
+    }
+
+    private int countMembers() {
+        return getNewestStatus().members().size();
+    }
+
+    private boolean listsNodeOf(ReportedIdentity other) {
+        return other.statuses.stream()
+                .map(NodeStatus::id)
+                .anyMatch(ReportedMembership.fromStatus(getNewestStatus()).memberIds()::contains);
+    }
+
+    private Optional<Instant> findUseStart() {
+        return streamUsages()
+                .map(NodeStatus.Usage::startTime)
+                .filter(Objects::nonNull)
+                .min(Comparator.naturalOrder());
+    }
+
+    private Instant getLastUseTime() {
+        return streamUsages()
+                .map(NodeStatus.Usage::lastUseTime)
+                .filter(Objects::nonNull)
+                .max(Comparator.naturalOrder())
+                .orElse(Instant.MIN);
+    }
+
+    private Stream<NodeStatus.Usage> streamUsages() {
+        return statuses.stream().map(NodeStatus::usage).filter(Objects::nonNull);
+    }
+}

@@ -1,0 +1,77 @@
+package io.quorate.cluster.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorate.cluster.Address;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ReportedIdentityTest {
+    /** A group is EPOCH_RANGE/MEMBERS/USE_START/LAST_USE, and its first member is its primary. A time of 0 is null. */
+    @ParameterizedTest(name = "{0}")
+    @CsvSource({
+        "neither in use, 1/n1/0/10, 2/n2/0/20, n2",
+        "neither in use and the earlier one written last, 1/n1/0/30, 2/n2/0/20, n1",
+        "no recorded use, 1/n1/0/0, 2/n2/0/0, n2",
+        "only the earlier one in use, 1/n1/5/5, 2/n2/0/20, n1",
+        "only the later one in use, 1/n1/0/30, 2/n2/20/20, n2",
+        "two sole members in use, 1/n1/30/40, 2/n2/20/20, n2",
+        "rebuilt after the later one began, 1/n1 n3/30/40, 2/n2/20/40, n1",
+        "cut off when the later one began, 1/n1 n3/10/40, 2/n2/20/30, n2",
+        "rebuilt group returns, 1/n1 n3/0/10, 2/n2/20/30, n2",
+        "two rebuilt groups, 1/n1 n3 n5/30/40, 2/n2 n4/0/20, n1",
+        "larger later group, 1/n1/30/40, 2/n2 n3/0/20, n2",
+        "recovery from a member, 1/n1 n2 n3/30/40, 2/n2/0/20, n2",
+        "group that was never recovered, 0/n1 n3/30/40, 2/n2/0/20, n2",
+        "same epoch range, 1/n1/0/10, 1/n2/20/20, n2",
+        "same epoch range and both in use, 1/n1/10/30, 1/n2/20/30, n1 n2",
+        "later one on an earlier release, 1/n1/30/40, 2/n2, n2",
+        "rebuilt group on an earlier release, 1/n1 n3, 2/n2/0/20, n1"
+    })
+    void choosesCurrentIdentity(String description, String earlier, String later, String expectedIds) {
+        List<NodeStatus> statuses = List.of(parsePrimary(earlier), parsePrimary(later));
+
+        assertThat(statuses.stream()
+                        .filter(status -> !ReportedIdentity.isSuperseded(status, statuses))
+                        .map(NodeStatus::id))
+                .as(description)
+                .containsExactly(expectedIds.split(" "));
+    }
+
+    private static NodeStatus parsePrimary(String group) {
+        String[] fields = group.split("/", -1);
+        Address address = new Address("host", 1);
+        List<GroupMember> members = Stream.of(fields[1].split(" "))
+                .map(id -> new GroupMember(id, "a", address, address, address, true))
+                .toList();
+        String id = members.getFirst().id();
+        return new NodeStatus(
+                id,
+                "g1",
+                id,
+                NodeStatus.Role.PRIMARY,
+                NodeStatus.State.RUNNING,
+                NodeStatus.Trust.VERIFIED,
+                false,
+                Long.parseLong(fields[0]) * 1_000_000 + 1,
+                id,
+                10,
+                10,
+                10,
+                1,
+                null,
+                0,
+                members,
+                List.of(),
+                new NodeStatus.Resources(1, 1, false, Instant.MAX, null),
+                new NodeStatus.Traffic(0, 0, null, null),
+                fields.length == 2 ? null : new NodeStatus.Usage(parseTime(fields[2]), parseTime(fields[3])));
+    }
+
+    private static Instant parseTime(String seconds) {
+        return seconds.equals("0") ? null : Instant.ofEpochSecond(Long.parseLong(seconds));
+    }
+}
