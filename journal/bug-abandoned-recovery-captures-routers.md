@@ -1,13 +1,13 @@
 # Routers and commands chose an abandoned later recovery
 
-**Found by** a model that tested [that fix](bug-former-sole-member-stays-primary.md), which caused it. **Partly open.**
+**Found by** a model that tested [that fix](bug-former-sole-member-stays-primary.md), which caused it.
 
 **Symptom.** A group was recovered from n1, which failed, and then from n2, which failed too. n1 returned, and the group was rebuilt on it. When n2 returned, new routers
 and `status` chose it: reads lacked acknowledged rows, and writes missed the group. If n1 was still the sole member, even a running router moved.
 
 **Cause.** The latest recovery counted as the current group, although an earlier one can be used and extended afterwards.
 
-**Fix.**
+**First fix.**
 
 - A router in use never leaves a working primary for a sole member outside its group.
 - A serving group that was recovered or restored and has several members outranks a later sole member that it does not list (`ReportedMembership`).
@@ -18,17 +18,23 @@ Retirement, formats and messages are unchanged.
 **Cost.** The opposite history produces the same reports: a rebuilt group is lost, a non-member is recovered or restored, and the group returns before `node add`.
 That group is now chosen. A router that started on an old sole member now stays there until the current group has two members.
 
-**Open.** Nothing tells which of two recoveries the operator has abandoned. `status` reports two that serve as a critical problem.
+A model that tested this fix showed the second cost on real processes. The abandoned node also never retired, and between two sole members new routers chose the later one.
 
-- The abandoned node never retires. It serves direct clients, and routers that start or reload the cluster file while the rebuilt group has no primary, and commands of that time.
-- Between two sole members, commands, new routers and routers without a primary choose the later one. `node add` then extends it, and the earlier one retires.
+**Second fix.** Routers cannot tell the histories apart, so the nodes decide, and only one group stays writable. The missing fact was which group is being used.
+Each node reports when its process first committed a write or began or joined the group, and a file keeps the last such time (`UsageMarker`). `ReportedIdentity` ranks two groups by those,
+their sizes and their epoch ranges. Nodes of both groups and commands apply the same ranking to the same statuses. A returning node retires before it opens its SQL listener,
+and stays retired after a restart, so a router that starts while the current member is paused finds no primary and waits.
 
-**Rejected by reasoning.** Retiring the later sole member, or moving a router from it while it works: in the opposite history, old nodes would displace a group that is in use.
-Preferring any larger group: the original group would outrank an ordinary recovery.
+**Cost.** The status has the field `usage`, which earlier releases ignore. While its cluster file lists a non-member, each node of a recovered or restored group reads the other nodes' statuses twice a second,
+and a primary replaces one small file as often. A router whose group has retired may need a restart.
 
-**Tests.** `ReportedMembershipTest`, and `prefersRebuiltGroupToAbandonedRecovery` and `keepsRouterOnWorkingSoleMember` in `RepeatedRecoveryIT`, which has the expected failures too.
-Its `followsLatestRecoveryOrRestore` required the move between two working sole members that loses writes here. That assertion is now an expected failure, and the test also requires
-the right rows at the first login of a new router whose reply from the later recovery is delayed.
+**Rejected by reasoning.**
 
-A model that tested this fix showed the second cost on real processes, with a router that started while the current sole member was paused. It also judged that test weaker than before.
-The fix stays: without it, a returning node captures routers that are in use and can reach their primary; with it, only a router that starts while the current node is unreachable.
+| Design | Fault |
+|---|---|
+| The node that starts yields to the one that runs | After a power failure, the order of the boots would choose the data. |
+| Both stop whenever they meet | One stray node would stop a group that is in use. |
+| Prefer any larger group | The original group would outrank an ordinary recovery. |
+
+**Tests.** `ReportedIdentityTest`, `ReportedMembershipTest` and `RepeatedRecoveryIT`, whose four expected failures are now plain assertions. Its `followsLatestRecoveryOrRestore` no longer times
+a login that the old primary answered, because that login must now be refused. The conditions that `RetirementScenarioTest` checked moved to `ReportedIdentityTest` with the decision.

@@ -11,20 +11,21 @@ writes. A new router sometimes chose it, which lost acknowledged writes. After t
 |---|---|
 | Two recoveries of one group took the same epoch range. | A recovery takes its range from the clock, as a restore does. Both wait for the next second, because a script can run two in one. |
 | A router adopted the membership of the first reply, and stopped watching the other nodes. | It keeps watching the cluster file's nodes, waits for their first replies, and follows a primary of a higher range, with [exceptions for a sole member](bug-abandoned-recovery-captures-routers.md). It then forgets the replaced group's log index. |
-| A node retired only at a message of one of its members, and a group of one has none. | `SuccessorMonitor` reads the status of the cluster file's nodes, first before the SQL listener opens. The node retires at a working primary of another identity, a higher range and a larger group. |
+| A node retired only at a message of one of its members, and a group of one has none. | `SuccessorMonitor` reads the status of the cluster file's nodes, first before the SQL listener opens. The node retires at a working primary of another identity that [outranks its own](bug-abandoned-recovery-captures-routers.md). |
 | `ClusterClient` kept a primary for as long as it was writable. | Each `readGroup` updates that primary. |
 | `status` and `node add` advised emptying nodes without looking at them. | They name a node that serves another identity, and ask for a comparison. Stale members alone produce no such advice. |
 
 **Cost.** A recovered group's epochs have 14 digits. With silent hosts in the cluster file, the start of a recovered node takes up to 5 s longer, and a router's first
 login to a recovered or restored group up to 3 s. No format or message changes.
 
-**Open.** Two recoveries that never met share nothing that orders them but their clocks.
+**Open.**
 
-- If the later one's clock is behind the time of the earlier one, new routers and commands follow the earlier one until the later one has two members, and `status` reports both. As after
-  [a restore](bug-old-node-retires-restored-group.md), the current group retires only if the old directory also runs under the name of one of its members, or in a larger working group.
-- So a sole member does not retire for another sole member, and it cannot retire for a group that it does not reach.
+- A sole member cannot retire for a group that it does not reach. That is the limit of every recovery: an old majority that is cut off accepts writes, and a sole member is a majority.
+  If it takes a write while the current sole member is stopped, it cannot be told from a recovery with which the operator has continued, and the other one retires when it starts.
+- Two recoveries that never met share nothing that orders them but their clocks. The clocks decide if both or neither are in use.
 
-**Rejected by reasoning.** Retiring at any higher range, or moving a running router to a smaller group: one old node with a wrong clock would displace the current group.
+**Rejected by reasoning.** Waiting at each start until every node of the cluster file has answered would close the first case. But a recovery means that those hosts are lost, so every restart
+of the survivor would stop the group until an operator acts. Retiring at any higher range: one old node with a wrong clock would displace the current group.
 Peer probes to non-members: a probe can retire its recipient.
 
 **Tests.** `RepeatedRecoveryIT`, `RetirementScenarioTest`, `MembershipScenarioTest.recoversIntoHigherEpochRangeThanEarlierSuccessor`, `GroupStateTest.ignoresLogIndexOfReplacedGroup`

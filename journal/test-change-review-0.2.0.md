@@ -107,4 +107,4 @@ Three other models, which wrote none of them, read these.
 | `MigrationRun` (f775f6ca) | As strict. Only the query that decides on a resubmission is repeated. |
 | `AbsenceIT` | Wrong before, and as strict. It failed once because its node had never flushed a table, and so had none to delete. |
 | `DroppedKeyValuesTest` | Only its fixture changed. |
-| `RepeatedRecoveryIT` (46ebdaf9) | **Weaker.** A correct assertion became an expected failure, as [a cost of that fix](bug-abandoned-recovery-captures-routers.md). |
+| `RepeatedRecoveryIT` (46ebdaf9) | **Weaker.** A correct assertion became an expected failure, as [a cost of that fix](bug-abandoned-recovery-captures-routers.md). A second fix restored it. |
