@@ -252,8 +252,7 @@ class MysqlDifferenceTest extends EngineTestBase {
         first.executeAll("SET autocommit = 0", "SET TRANSACTION READ ONLY", "SAVEPOINT a", "SET autocommit = 1");
         String reply = first.execute("INSERT INTO t (name) VALUES ('c')");
 
-        ExpectedFailure.assertStillFails(
-                "bug-savepoint-begins-transaction", () -> assertThat(reply).isEqualTo("error 1792"));
+        assertThat(reply).isEqualTo("error 1792");
     }
 
     @ParameterizedTest

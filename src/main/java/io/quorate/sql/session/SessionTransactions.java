@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 /** The transaction boundaries and savepoints of one session. */
 final class SessionTransactions {
 
-    private record Savepoint(String name, int undoPosition) {
+    private record Savepoint(String name, int undoPosition, boolean precedesFirstTable) {
         private static final long OVERHEAD_BYTES = 64;
 
         long estimateBytes() {
@@ -52,11 +52,10 @@ final class SessionTransactions {
     private final MemoryAccount savepointMemory;
     private @Nullable Transaction transaction;
 
-    /** Whether the transaction continues after the current statement. */
+    /** Whether the transaction continues after the current statement. After only SAVEPOINT, {@link #transaction} is null. */
     private boolean multiStatement;
 
-    /** Whether SAVEPOINT began the transaction, without SET TRANSACTION, and no table was used since. */
-    private boolean hasOnlySavepoints;
+    private boolean hasUsedTable;
 
     /** Completes once the last multi-statement transaction on a primary has its outcome. */
     private volatile CompletableFuture<Boolean> transactionEnd = CompletableFuture.completedFuture(true);
@@ -119,7 +118,6 @@ final class SessionTransactions {
     Statement.@Nullable SetNextTransaction findOwnCharacteristics() {
         SessionSettings settings = state.getSettings();
         return transaction == null
-                        || hasOnlySavepoints
                         || (transaction.isRepeatableRead() == settings.isRepeatableRead()
                                 && transaction.isReadOnly() == settings.isReadOnly())
                 ? null
@@ -136,18 +134,16 @@ final class SessionTransactions {
     }
 
     Transaction getOrBeginTransaction() {
-        hasOnlySavepoints = false;
-        if (transaction != null) {
-            return transaction;
+        Transaction current = transaction != null ? transaction : locks.getSnapshot();
+        if (current == null) {
+            current = beginTransaction(!state.getSettings().isAutocommit(), null);
         }
-        Transaction lockedSnapshot = locks.getSnapshot();
-        return lockedSnapshot != null
-                ? lockedSnapshot
-                : beginTransaction(!state.getSettings().isAutocommit(), null);
+        hasUsedTable = true;
+        return current;
     }
 
     Transaction beginTransaction(boolean continuesAfterStatement, @Nullable Boolean readOnly) {
-        if (continuesAfterStatement && !isReplicaSession.getAsBoolean()) {
+        if (continuesAfterStatement) {
             announceTransaction();
         }
         transaction = new Transaction(
@@ -156,12 +152,15 @@ final class SessionTransactions {
                 requireNonNullElse(nextRepeatableRead, state.getSettings().isRepeatableRead()),
                 readOnly != null ? readOnly : isNextReadOnly());
         multiStatement = continuesAfterStatement;
-        hasOnlySavepoints = false;
+        hasUsedTable = false;
         return transaction;
     }
 
     /** Makes a switchover wait for the next transaction, or suspends the statement if one is about to begin. */
     private void announceTransaction() {
+        if (multiStatement || isReplicaSession.getAsBoolean()) {
+            return;
+        }
         CompletableFuture<Boolean> end = new CompletableFuture<>();
         transactionEnd = end;
         CompletableFuture<?> pauseEnd = drain.getPauseEnd();
@@ -197,7 +196,7 @@ final class SessionTransactions {
     }
 
     void setNextCharacteristics(Statement.SetNextTransaction statement) {
-        if (multiStatement) {
+        if (multiStatement && transaction != null) {
             throw new SqlException(
                     ErrorCode.TRANSACTION_IN_PROGRESS,
                     "Transaction characteristics can't be changed while a transaction is in progress");
@@ -265,10 +264,13 @@ final class SessionTransactions {
 
     void addSavepoint(String name) {
         if (multiStatement || !state.getSettings().isAutocommit()) {
-            boolean isUnused =
-                    transaction == null ? nextReadOnly == null && nextRepeatableRead == null : hasOnlySavepoints;
-            Savepoint added = new Savepoint(name, getOrBeginTransaction().getUndoPosition());
-            hasOnlySavepoints = isUnused;
+            if (locks.getSnapshot() == null) {
+                announceTransaction();
+                multiStatement = true;
+            }
+            Savepoint added = transaction == null
+                    ? new Savepoint(name, 0, true)
+                    : new Savepoint(name, transaction.getUndoPosition(), !hasUsedTable && !transaction.hasSnapshot());
             long totalBytes = added.estimateBytes()
                     + savepoints.stream().mapToLong(Savepoint::estimateBytes).sum();
             savepointMemory.addBytes(totalBytes - savepointMemory.getUsedBytes());
@@ -281,7 +283,16 @@ final class SessionTransactions {
         Savepoint savepoint = savepoints.get(findSavepoint(name));
         releaseSavepoint(name);
         savepoints.add(savepoint);
-        getOrBeginTransaction().rollbackTo(savepoint.undoPosition());
+        if (transaction == null) {
+            return;
+        }
+        transaction.rollbackTo(savepoint.undoPosition());
+        if (savepoint.precedesFirstTable()) {
+            // As in MySQL, whose storage engine had no transaction at the savepoint.
+            transaction = transaction.restartTransaction();
+            hasUsedTable = false;
+            closeUnusedImportSnapshots();
+        }
     }
 
     void releaseSavepoint(String name) {

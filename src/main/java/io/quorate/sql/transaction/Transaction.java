@@ -314,6 +314,14 @@ public final class Transaction {
         leaveTables();
     }
 
+    /** Rolls back, and returns a transaction without a snapshot or locks that has the same characteristics and epoch. */
+    public Transaction restartTransaction() {
+        rollback();
+        Transaction restarted = new Transaction(manager, owner, repeatableRead, readOnly);
+        restarted.epoch = epoch;
+        return restarted;
+    }
+
     /** Ends the transaction, unless this method throws {@link Suspension}. A submitted commit completes on {@code executor}. */
     public CompletableFuture<@Nullable Void> commit(
             @Nullable SessionResult sessionResult, LockRequester requester, Executor executor) {
