@@ -2,7 +2,6 @@ package io.quorate.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.quorate.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -28,7 +27,8 @@ class LostTableLockTest extends EngineTestBase {
         engine.stepDown();
         String reply = engine.openSession().execute("LOCK TABLES t WRITE");
 
-        ExpectedFailure.assertStillFails(
-                "bug-replica-write-lock-error-code", () -> assertThat(reply).isEqualTo("error 1235"));
+        assertThat(reply).isEqualTo("error 1235");
+        assertThat(engine.openSession().execute("LOCK TABLES t READ LOCAL, t AS other WRITE"))
+                .isEqualTo("error 1235");
     }
 }

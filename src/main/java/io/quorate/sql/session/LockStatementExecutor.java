@@ -14,7 +14,10 @@ import java.util.stream.Stream;
 record LockStatementExecutor(StatementRunner runner, Execution execution) {
     void lockTables(Statement.LockTables statement) {
         SqlSession session = execution.session;
-        boolean onReplica = statement.writeTables().isEmpty() && session.isReplicaSession();
+        boolean onReplica = session.isReplicaSession();
+        if (onReplica && !statement.writeTables().isEmpty()) {
+            throw createReplicaError("LOCK TABLES ... WRITE");
+        }
         if (onReplica && !statement.local()) {
             throw createReplicaError("LOCK TABLES ... READ");
         }
