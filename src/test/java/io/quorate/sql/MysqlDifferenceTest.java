@@ -243,8 +243,7 @@ class MysqlDifferenceTest extends EngineTestBase {
                 "SELECT @ascii := s FROM u");
         String reply = first.execute("SELECT @ascii = @literal");
 
-        ExpectedFailure.assertStillFails(
-                "bug-variables-of-two-character-sets", () -> assertThat(reply).isEqualTo("1"));
+        assertThat(reply).isEqualTo("1");
     }
 
     @Test

@@ -143,11 +143,13 @@ public final class Binding {
     /** {@code mayBeAssigned} says whether the statement itself can assign the variable, and so change its type. */
     public Expression bindUserVariable(String name, boolean mayBeAssigned) {
         Collation collation = context.getSessionAccess().findVariableCollation(name);
-        guards.add(execution -> execution.getSessionAccess().findVariableCollation(name) == collation);
+        boolean hasConnectionCollation = context.getSessionAccess().hasConnectionCollation(name);
+        guards.add(execution -> execution.getSessionAccess().findVariableCollation(name) == collation
+                && execution.getSessionAccess().hasConnectionCollation(name) == hasConnectionCollation);
         Function<EvaluationContext, @Nullable Object> source =
                 execution -> execution.getSessionAccess().getUserVariable(name);
         Expression variable = collation == null
-                ? bindInput(Coercibility.COERCIBLE, source)
+                ? bindInput(hasConnectionCollation ? Coercibility.VARIABLE : Coercibility.COERCIBLE, source)
                 : bindInput(Coercibility.IMPLICIT, collation, source);
         Class<?> valueClass = getValueClass(source.apply(context));
         if (!mayBeAssigned && valueClass != BigInteger.class) {

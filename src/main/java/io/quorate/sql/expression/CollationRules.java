@@ -72,6 +72,12 @@ public final class CollationRules {
     private static Optional<Expression> selectStrongerOperand(Expression first, Expression second) {
         Collation firstCollation = first.type().collation();
         Collation secondCollation = second.type().collation();
+        if (first.coercibility() == Coercibility.IMPLICIT
+                && second.coercibility() == Coercibility.VARIABLE
+                && isPreferred(secondCollation, firstCollation)
+                && !isPreferred(firstCollation, secondCollation)) {
+            return Optional.of(second);
+        }
         if (first.coercibility() != second.coercibility() || firstCollation == secondCollation) {
             return Optional.of(first);
         }

@@ -419,10 +419,12 @@ public final class Conversions {
      */
     public static boolean hasConnectionCollation(Node node, Expression operand, Collation connectionCollation) {
         return operand.getKind().isText()
-                && operand.coercibility() == Coercibility.COERCIBLE
                 && operand.type().collation() == connectionCollation
-                && !node.containsNode(child -> child instanceof Node.UserVariable
-                        || (child instanceof Node.Call call && call.name().equals("UUID")));
+                && (operand.coercibility() == Coercibility.VARIABLE
+                        || (operand.coercibility() == Coercibility.COERCIBLE
+                                && !node.containsNode(child -> child instanceof Node.UserVariable
+                                        || (child instanceof Node.Call call
+                                                && call.name().equals("UUID")))));
     }
 
     /** Converts to one of the types that a user variable can hold. */

@@ -31,6 +31,9 @@ public interface SessionAccess {
     @Nullable
     Collation findVariableCollation(String name);
 
+    /** Returns whether the user variable {@code name} has the connection's collation in MySQL too. */
+    boolean hasConnectionCollation(String name);
+
     void setUserVariable(
             String name, @Nullable Object value, @Nullable Collation collation, boolean hasConnectionCollation);
 

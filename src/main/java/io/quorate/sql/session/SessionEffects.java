@@ -132,6 +132,11 @@ final class SessionEffects implements SessionAccess {
     }
 
     @Override
+    public boolean hasConnectionCollation(String name) {
+        return session.state.hasConnectionCollation(name);
+    }
+
+    @Override
     public void setUserVariable(
             String name, @Nullable Object value, @Nullable Collation collation, boolean hasConnectionCollation) {
         checkStateChangeAllowed("@" + name + " :=");

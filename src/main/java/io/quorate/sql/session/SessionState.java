@@ -96,6 +96,10 @@ final class SessionState {
         return variableCollations.get(name);
     }
 
+    boolean hasConnectionCollation(String name) {
+        return connectionCollationVariables.containsKey(name);
+    }
+
     void setUserVariable(
             String name, @Nullable Object value, @Nullable Collation collation, boolean hasConnectionCollation) {
         long addedBytes = estimateBytes(name, value) - estimateBytes(name, userVariables.get(name));
