@@ -70,9 +70,14 @@ public final class TemporalFunctions {
         return ZONE_OFFSET.matcher(name).matches()
                 ? Optional.of(ZoneOffset.of(name.replaceFirst("([-+])(\\d:)", "$10$2")))
                 : ZoneId.getAvailableZoneIds().stream()
-                        .filter(ZONE_LINKS.getOrDefault(name.toUpperCase(Locale.ROOT), name)::equalsIgnoreCase)
+                        .filter(resolveZoneLink(name)::equalsIgnoreCase)
                         .findFirst()
                         .map(ZoneId::of);
+    }
+
+    /** Returns a name of the same zone that Java, and therefore every release, knows. */
+    public static String resolveZoneLink(String name) {
+        return ZONE_LINKS.getOrDefault(name.toUpperCase(Locale.ROOT), name);
     }
 
     static void registerAll(FunctionRegistry registry) {

@@ -18,6 +18,7 @@ import io.quorate.schema.value.ValueFormat;
 import io.quorate.sql.SqlLimits;
 import io.quorate.sql.expression.Binding;
 import io.quorate.sql.expression.Conversions;
+import io.quorate.sql.function.TemporalFunctions;
 import io.quorate.sql.runtime.MemoryAccount;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -139,12 +140,20 @@ final class SessionState {
         ByteWriter writer = new ByteWriter();
         writer.writeByte(FORMAT_VERSION);
         writer.writeString(requireNonNullElse(database, ""));
-        writeValues(settings.getOverrides(), writer);
+        Map<String, @Nullable Object> portableOverrides = new HashMap<>(settings.getOverrides());
+        portableOverrides.computeIfPresent(
+                "time_zone", (_, zone) -> Text.of(TemporalFunctions.resolveZoneLink(zone.toString())));
+        Map<String, @Nullable Object> replacedOverrides = new HashMap<>(settings.getOverrides());
+        replacedOverrides.entrySet().removeAll(portableOverrides.entrySet());
+        writeValues(portableOverrides, writer);
         writeValues(userVariables, writer);
         writeValues(namedLocks, writer);
         Map<String, Object> longProducts = new HashMap<>(userVariables);
         longProducts.values().removeIf(value -> !(value instanceof LongProduct));
-        if (!variableCollations.isEmpty() || !longProducts.isEmpty() || !connectionCollationVariables.isEmpty()) {
+        if (!variableCollations.isEmpty()
+                || !longProducts.isEmpty()
+                || !connectionCollationVariables.isEmpty()
+                || !replacedOverrides.isEmpty()) {
             // Earlier releases ignore these sections.
             writeValues(
                     variableCollations.entrySet().stream()
@@ -154,6 +163,7 @@ final class SessionState {
                     writer);
             writeValues(longProducts, writer);
             writeValues(connectionCollationVariables, writer);
+            writeValues(replacedOverrides, writer);
         }
         return writer.toByteArray();
     }
@@ -178,6 +188,9 @@ final class SessionState {
                             variables.put(name, LongProduct.markProduct((BigDecimal) requireNonNull(value))));
         }
         Map<String, @Nullable Object> connectionCollationNames = reader.hasRemaining() ? readValues(reader) : Map.of();
+        if (reader.hasRemaining()) {
+            readValues(reader).forEach((name, value) -> setSettings(settings.withValue(name, value)));
+        }
         variables.forEach((name, value) -> setUserVariable(
                 name,
                 value,
