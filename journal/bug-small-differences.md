@@ -10,6 +10,7 @@ Two models found them: one compared the SQL engine with MySQL, and one tested cl
 | `'... 10:30:00 +0000 UTC'` was error 1525 | Any text after the seconds and a space or letter is now a warning | The same |
 | `EST`, `MST`, `HST`, `ROC`, `GMT+0` were unknown zones | Java omits these links | `time-zones.sql` |
 | A read of a table created after the snapshot was 1213 | It is 1412, which fails only the statement; an insert succeeds | `StatementEffectTest` |
+| An upsert or `REPLACE` changed a duplicate row in such a table | `Insertion` gives 1412 too. A later test of the clients found it. | `TransactionTest` |
 | `FOUND_ROWS()` omitted the offset | The outermost `Limit` records the skipped rows | `found-rows.sql` |
 | `LAST_INSERT_ID(NULL)` kept the earlier value | It now stores 0 | `evaluation-order.sql` |
 | `SELECT (SELECT MAX(id)) FROM t` returned every row | MySQL aggregates in the outer query. This is now error 1235; subqueries were offered only on system tables and constants. | The same |

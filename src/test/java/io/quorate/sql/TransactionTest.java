@@ -53,6 +53,18 @@ class TransactionTest extends EngineTestBase {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"INSERT INTO u VALUES %s ON DUPLICATE KEY UPDATE n = 7", "REPLACE INTO u VALUES %s"})
+    void refusesChangeOfDuplicateInTableThatIsNewerThanSnapshot(String template) {
+        first.executeAll("BEGIN", "SELECT * FROM t");
+        second.executeAll("CREATE TABLE u (id INT PRIMARY KEY, n INT UNIQUE)", "INSERT INTO u VALUES (1, 1)");
+
+        assertThat(first.execute(template.formatted("(3, 3), (1, 9)"))).isEqualTo("error 1412");
+        assertThat(first.execute(template.formatted("(9, 1)"))).isEqualTo("error 1412");
+        first.executeAll(template.formatted("(2, 2)"), "COMMIT");
+        assertThat(first.execute("SELECT * FROM u ORDER BY id")).isEqualTo("1|1; 2|2");
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"ORDER BY n", "GROUP BY n"})
     void evaluatesCorrelatedInsertIdSubqueryForEachRow(String clause) {
         assertThat(first.execute("SELECT id FROM t WHERE id = (SELECT LAST_INSERT_ID(2) %s)".formatted(clause)))

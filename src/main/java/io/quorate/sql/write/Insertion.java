@@ -195,6 +195,7 @@ final class Insertion {
             // The statement did not name the row that already has the generated value.
             throw editor.createDuplicateError(conflict, row);
         }
+        context.getTransaction().checkSearchable(table);
         // The lock on the conflicting key keeps its row from being deleted or moved.
         LockedRow existing =
                 requireNonNull(writes.getLocker().lockRow(conflict.primaryKey(), Statement.Locking.FOR_UPDATE));
