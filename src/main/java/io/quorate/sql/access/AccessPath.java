@@ -163,6 +163,9 @@ public final class AccessPath {
 
     /** Returns disjoint ranges in the order of the scan. */
     List<KeyRange> buildRanges(EvaluationContext context) {
+        if (filter.constantCondition() != null && filter.constantCondition().isFalse(context)) {
+            return List.of();
+        }
         List<KeyRange> ranges = new ArrayList<>(templates.size());
         for (RangeTemplate template : templates) {
             template.appendRanges(context, ranges);

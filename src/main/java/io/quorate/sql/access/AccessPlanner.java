@@ -50,12 +50,14 @@ public final class AccessPlanner {
     private final TableLayout table;
     private final AccessRequest request;
     private final Expression filter;
+    private final @Nullable ConstantCondition constantCondition;
     private final List<List<KeyCondition>> alternatives;
 
     private AccessPlanner(TableLayout table, ExpressionBinder binder, AccessRequest request) {
         this.table = table;
         this.request = request;
         filter = binder.bindCondition(request.where());
+        constantCondition = ConstantCondition.deriveCondition(request.where(), binder);
         alternatives = new ConditionAnalyzer(binder, table.getDefinition()).listAlternatives(request.where());
     }
 
@@ -113,10 +115,7 @@ public final class AccessPlanner {
 
     private boolean @Nullable [] listConditionColumns() {
         Node where = request.where();
-        if (where == null
-                || where.containsNode(node -> node instanceof Node.ScalarSubquery
-                        || node instanceof Node.Exists
-                        || node instanceof Node.InSubquery)) {
+        if (where == null || where.containsNode(AccessPlanner::isSubquery)) {
             return null;
         }
         boolean[] columns = new boolean[table.getColumnCount()];
@@ -126,6 +125,10 @@ public final class AccessPlanner {
                     node instanceof Node.ColumnName column && column.name().equalsIgnoreCase(name));
         }
         return Arrays.equals(columns, request.columns()) ? null : columns;
+    }
+
+    static boolean isSubquery(Node node) {
+        return node instanceof Node.ScalarSubquery || node instanceof Node.Exists || node instanceof Node.InSubquery;
     }
 
     private static List<Integer> listAllowedIndexes(TableLayout table, AccessRequest request) {
@@ -161,7 +164,7 @@ public final class AccessPlanner {
                 table,
                 indexNumber,
                 templates,
-                new RowFilter(filter, request.columns(), fullScan ? listConditionColumns() : null),
+                new RowFilter(filter, constantCondition, request.columns(), fullScan ? listConditionColumns() : null),
                 findDirection(indexNumber));
     }
 

@@ -12,6 +12,7 @@ import io.quorate.store.ReadView;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -46,11 +47,21 @@ public final class IndexScan {
         this.visitor = visitor;
     }
 
-    /** Returns false if the visitor stopped the scan. */
+    /** Returns false if the visitor stopped the scan. Calls the suppliers, in order, only if a row can match. */
     public static boolean scanRows(
-            AccessPath path, ReadView view, @Nullable TableWrites writes, EvaluationContext context, Visitor visitor) {
-        IndexScan scan = new IndexScan(path.selectCandidate(view, context), view, writes, context, visitor);
-        for (KeyRange range : scan.path.buildRanges(context)) {
+            AccessPath path,
+            Supplier<ReadView> viewSupplier,
+            Supplier<@Nullable TableWrites> writesSupplier,
+            EvaluationContext context,
+            Visitor visitor) {
+        List<KeyRange> ranges = path.buildRanges(context);
+        if (ranges.isEmpty()) {
+            return true;
+        }
+        ReadView view = viewSupplier.get();
+        IndexScan scan =
+                new IndexScan(path.selectCandidate(view, context), view, writesSupplier.get(), context, visitor);
+        for (KeyRange range : scan.path.equals(path) ? ranges : scan.path.buildRanges(context)) {
             if (!scan.scanRange(range)) {
                 return false;
             }

@@ -35,6 +35,9 @@ public final class LockingScan {
         ranges = this.path.buildRanges(context);
         locker = writes.getLocker();
         transaction = locker.getTransaction();
+        if (!ranges.isEmpty()) {
+            transaction.checkSearchable(path.getTable());
+        }
     }
 
     private static AccessPath selectCandidate(AccessPath path, TableWrites writes, EvaluationContext context) {

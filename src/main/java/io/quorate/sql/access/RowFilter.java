@@ -11,7 +11,11 @@ import org.jspecify.annotations.Nullable;
  * @param outputColumns the columns that the statement uses, or null for all
  * @param conditionColumns if most rows are expected to fail, the columns to decode before the others; otherwise null
  */
-record RowFilter(Expression condition, boolean @Nullable [] outputColumns, boolean @Nullable [] conditionColumns) {
+record RowFilter(
+        Expression condition,
+        @Nullable ConstantCondition constantCondition,
+        boolean @Nullable [] outputColumns,
+        boolean @Nullable [] conditionColumns) {
     /** Returns the values of a row that satisfies the condition, and otherwise null. */
     @Nullable
     Object @Nullable [] decodeIfMatching(RowCodec codec, byte[] image, EvaluationContext context) {

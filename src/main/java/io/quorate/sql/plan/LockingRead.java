@@ -33,7 +33,6 @@ public record LockingRead(
     @Override
     public boolean produceRows(ExecutionContext context, Predicate<@Nullable Object[]> consumer) {
         TableWrites writes = context.openWrites(path.getTable(), mode.exclusive());
-        context.getTransaction().checkSearchable(path.getTable());
         if (context.getTransaction().isRepeatableRead()) {
             // Range locks protect the rows, so a query needs no memory for each of them.
             return new LockingScan(path, writes, mode, context)
@@ -49,7 +48,6 @@ public record LockingRead(
             return List.of();
         }
         Transaction transaction = context.getTransaction();
-        transaction.checkSearchable(path.getTable());
         LockingScan scan = new LockingScan(path, writes, mode, context);
         MemoryAccount memory = context.getMemory();
         long initialBytes = memory.getUsedBytes();

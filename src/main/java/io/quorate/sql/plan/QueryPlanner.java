@@ -14,7 +14,6 @@ import io.quorate.sql.syntax.Node;
 import io.quorate.sql.syntax.Statement;
 import io.quorate.sql.syntax.TableSource;
 import io.quorate.sql.transaction.TableLayout;
-import io.quorate.store.ReadView;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -241,15 +240,12 @@ public final class QueryPlanner {
     }
 
     private static RowSource createScan(AccessPath path) {
-        return (context, consumer) -> {
-            ReadView snapshot = context.awaitSnapshot(path.getTable());
-            return IndexScan.scanRows(
-                    path,
-                    snapshot,
-                    context.getTransaction().findWrites(path.getTable()),
-                    context,
-                    (values, _) -> consumer.test(values));
-        };
+        return (context, consumer) -> IndexScan.scanRows(
+                path,
+                () -> context.awaitSnapshot(path.getTable()),
+                () -> context.getTransaction().findWrites(path.getTable()),
+                context,
+                (values, _) -> consumer.test(values));
     }
 
     private boolean needsSort(boolean inputOrdered) {

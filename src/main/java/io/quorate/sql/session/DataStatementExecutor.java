@@ -12,6 +12,7 @@ import io.quorate.sql.plan.RowSource;
 import io.quorate.sql.runtime.Suspension;
 import io.quorate.sql.syntax.Statement;
 import io.quorate.sql.syntax.TableSource;
+import io.quorate.sql.transaction.TableAccess;
 import io.quorate.sql.transaction.Transaction;
 import io.quorate.sql.write.WritePlan;
 import io.quorate.store.catalog.Catalog;
@@ -41,7 +42,14 @@ record DataStatementExecutor(StatementRunner runner, Execution execution) {
                 }
                 leaveEventLoopIfDiskBound();
             }
-            runQuery(select, (QueryPlan) execution.getPlan(select));
+            QueryPlan plan = (QueryPlan) execution.getPlan(select);
+            if (plan.access() != null) {
+                // As in MySQL, even a query that reads no row waits for a WRITE lock and begins the transaction.
+                execution.awaitAccess(
+                        plan.access().path().getTable().getDefinition().id(), TableAccess.PLAIN_READ);
+                session.transactions.getOrBeginTransaction();
+            }
+            runQuery(select, plan);
             return Outcome.RESULT_SET;
         }
         session.checkRole(Role.WRITER, "Changing or locking rows");

@@ -1,0 +1,72 @@
+package io.quorate.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Statements that can match no row. The expected replies are those of MySQL 8.4. */
+class EmptyScanTest extends EngineTestBase {
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT * FROM t WHERE 1 = 0",
+                "SELECT MAX(id) FROM t WHERE @unset",
+                "SELECT COUNT(*) FROM t WHERE (n = 0 AND 0) OR 1 = 2",
+                "SELECT * FROM t WHERE id IN (NULL)",
+                "SELECT * FROM t WHERE n BETWEEN 5 AND 3"
+            })
+    void takesNoSnapshot(String query) {
+        first.executeAll("BEGIN", query);
+        second.executeAll("UPDATE t SET n = 5");
+
+        assertThat(first.execute("SELECT SUM(n) FROM t")).isEqualTo("10");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT * FROM t WHERE 1 = 0 FOR UPDATE",
+                "UPDATE t SET n = 1 WHERE id = 1 AND 1 != 1",
+                "DELETE FROM t WHERE 1 = 0",
+                "INSERT INTO t SELECT * FROM t WHERE 0"
+            })
+    void locksNoRow(String statement) {
+        first.executeAll("BEGIN", statement);
+
+        assertThat(second.execute("SELECT id FROM t FOR UPDATE NOWAIT")).isEqualTo("1; 2");
+    }
+
+    @Test
+    void evaluatesConstantInEachExecution() {
+        PreparedStatement query = first.prepare("SELECT COUNT(*) FROM t WHERE (? AND id = 1) OR (? AND n = 0)");
+
+        assertThat(first.execute(query, 0L, 0L)).isEqualTo("0");
+        assertThat(first.execute(query, 1L, 0L)).isEqualTo("1");
+        assertThat(first.execute(query, 0L, 1L)).isEqualTo("2");
+    }
+
+    @Test
+    void acceptsTableThatIsNewerThanSnapshot() {
+        first.executeAll("BEGIN", "SELECT * FROM t");
+        second.executeAll("CREATE TABLE u (id INT PRIMARY KEY)");
+
+        assertThat(first.execute("SELECT COUNT(*) FROM u WHERE 1 = 0")).isEqualTo("0");
+        assertThat(first.execute("DELETE FROM u WHERE 1 = 0")).isEqualTo("ok 0");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"WHERE 1 = 0", "LIMIT 0"})
+    void beginsTransactionAfterWaitingForWriteLock(String clause) {
+        second.executeAll("LOCK TABLES t WRITE");
+        first.executeAll("SET autocommit = 0");
+
+        var reply = first.startStatement("SELECT * FROM t " + clause);
+
+        assertNoReply(reply);
+        second.executeAll("UNLOCK TABLES");
+        assertThat(reply.join().error()).isNull();
+        assertThat(first.execute("SET TRANSACTION READ ONLY")).isEqualTo("error 1568");
+    }
+}
