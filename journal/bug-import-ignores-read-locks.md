@@ -12,3 +12,7 @@ let a trial query stall it, and keep snapshots open on the source. Other session
 - A transaction whose own snapshot was opened under the global lock keeps it after `UNLOCK TABLES`, so that its reads stay repeatable.
 
 `ImportFailureIT.showsOneStateUnderReadLocks`, `showsOneStateUnderGlobalReadLock` and `ImportLockTest` show it.
+
+A model that tested this fix kept its lock across `import complete`. `FOR SHARE` and `INSERT ... SELECT`, which had been error 1044 until then, saw rows that a plain
+read did not. They now read the snapshot; the session's lock makes row locks needless. A transaction under the global lock can outlast it and must not rely on a lock of an
+outdated row, so it keeps getting 1044 until `UNLOCK TABLES`. Five cases of `ImportLockTest` failed without that.

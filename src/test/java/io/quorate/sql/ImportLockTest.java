@@ -74,6 +74,40 @@ class ImportLockTest extends EngineTestBase {
         assertThat(first.execute(COUNT_ROWS)).isEqualTo("3");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {GLOBAL_LOCK, "LOCK TABLES t READ"})
+    void readsSnapshotWithSharedLocksAfterImportCompletes(String lock) {
+        first.executeAll(lock);
+        importRow(3);
+        setImporting(false);
+
+        assertThat(first.execute(COUNT_ROWS + " FOR SHARE")).isEqualTo("2");
+        first.executeAll("UNLOCK TABLES");
+        assertThat(first.execute(COUNT_ROWS + " FOR SHARE")).isEqualTo("3");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void copiesSnapshotAfterImportCompletes(int autocommit) {
+        first.executeAll("SET autocommit = " + autocommit, "LOCK TABLES t READ, other.u WRITE");
+        importRow(3);
+        setImporting(false);
+
+        assertThat(first.execute("INSERT INTO other.u SELECT id FROM t")).isEqualTo("ok 2");
+    }
+
+    @Test
+    void locksNoOutdatedRowInTransactionThatCanOutlastGlobalLock() {
+        first.executeAll(GLOBAL_LOCK, "BEGIN", COUNT_ROWS);
+        importRow(3);
+        assertThat(first.execute(COUNT_ROWS + " FOR SHARE")).isEqualTo("error 1044");
+        setImporting(false);
+
+        assertThat(first.execute(COUNT_ROWS + " FOR SHARE")).isEqualTo("error 1044");
+        first.executeAll("UNLOCK TABLES");
+        assertThat(first.execute(COUNT_ROWS + " FOR SHARE")).isEqualTo("3");
+    }
+
     @Test
     void readsOwnWritesAfterImportCompletes() {
         first.executeAll("LOCK TABLES t WRITE, t AS source READ");

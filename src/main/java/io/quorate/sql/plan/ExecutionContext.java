@@ -21,6 +21,9 @@ public interface ExecutionContext extends EvaluationContext {
     /** Returns the snapshot for a read without locks. Waits while another session or an import excludes that read. */
     ReadView awaitSnapshot(TableLayout table);
 
+    /** Returns whether the session's read lock on {@code table} has a snapshot that a read with shared locks must use. */
+    boolean replacesSharedLocksWithSnapshot(TableLayout table);
+
     AutoIncrementSequence getAutoIncrementSequence();
 
     /** Returns the account for rows that the statement holds in memory. */

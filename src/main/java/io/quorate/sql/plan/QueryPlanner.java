@@ -233,10 +233,14 @@ public final class QueryPlanner {
                 path.isOrdered() || rowLimit.count() == null ? null : new Ordering(sortExpressions, orderBy),
                 rowLimit,
                 false);
-        return locking != null
-                ? lockingRead
-                : (context, consumer) -> (context.getTransaction().isRepeatableRead() ? lockingRead : snapshotRead)
-                        .produceRows(context, consumer);
+        if (locking != null && locking.exclusive()) {
+            return lockingRead;
+        }
+        return (context, consumer) -> {
+            boolean locksRows = (locking != null || context.getTransaction().isRepeatableRead())
+                    && !context.replacesSharedLocksWithSnapshot(path.getTable());
+            return (locksRows ? lockingRead : snapshotRead).produceRows(context, consumer);
+        };
     }
 
     private static RowSource createScan(AccessPath path) {

@@ -287,12 +287,33 @@ final class Execution implements ExecutionContext, StatementContext {
                 .store
                 .getImportTargets()
                 .checkWriteAccess(table.getDefinition().database());
+        if (holdsImportSnapshot(table)) {
+            throw new SqlException(
+                    ErrorCode.DATABASE_ACCESS_DENIED,
+                    "Access denied to database '%s': this transaction reads a snapshot of its import, and can lock no row until UNLOCK TABLES"
+                            .formatted(table.getDefinition().database()));
+        }
         return getTransaction().openWrites(table, exclusive, requireWritableEpoch(), createLockRequester());
+    }
+
+    @Override
+    public boolean replacesSharedLocksWithSnapshot(TableLayout table) {
+        // A transaction can outlast the global read lock, and then relies on its row locks.
+        return (session.transactions.locks.holdsTableLocks() || !session.isInTransaction())
+                && holdsImportSnapshot(table);
+    }
+
+    private boolean holdsImportSnapshot(TableLayout table) {
+        return session.transactions.holdsSessionLocks() && findImportSnapshot(table.getDefinition()) != null;
     }
 
     @Override
     public ReadView awaitSnapshot(TableLayout table) {
         Transaction importSnapshot = findImportSnapshot(table.getDefinition());
+        if (importSnapshot != null && !session.transactions.hasSnapshot()) {
+            // A locking read has no confirmation yet, and later reads use the snapshot that it opens.
+            runner.confirmQuery();
+        }
         if (importSnapshot != null || session.transactions.hasSnapshot()) {
             awaitAccess(table.getDefinition().id(), TableAccess.PLAIN_READ);
         } else {
