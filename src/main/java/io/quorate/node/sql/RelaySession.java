@@ -421,6 +421,7 @@ final class RelaySession implements ResponseTarget {
     }
 
     private static SqlException createKillError() {
-        return new SqlException(ErrorCode.QUERY_INTERRUPTED, "The connection was killed or exceeded wait_timeout");
+        return new SqlException(
+                ErrorCode.QUERY_INTERRUPTED, "The connection was killed, exceeded wait_timeout, or lost its locks");
     }
 }
