@@ -31,12 +31,15 @@ Models that tested the SQL engine and the importer left these suspicions without
 | A JSON double is refused because it does not round-trip | Not reproduced in an import. The imprecise parser is MySQL's: it changed the last digit of 344 of 2,000 random doubles, and Quorate keeps them. An import reads the shortest text of the stored double. |
 | A paused primary holds the source's writes for 5 s | True by `SourceConnection.lockTable`, and now documented. No data is affected. |
 
-## Open leads from the tests of 68b6752 to 46ebdaf
+## Leads from the tests of 68b6752 to 46ebdaf
 
-Each was seen once, without a script:
-
-- `SELECT ... WHERE 1 = 0` takes the transaction's snapshot; MySQL takes none.
-- An upsert of an existing row in a table that is newer than the snapshot succeeds; MySQL gives 1412.
-- Under a `READ` lock that is held across `import complete`, `FOR SHARE` and `INSERT ... SELECT` saw a row that a plain read did not.
-- Beside concurrent explicit ids, `REPLACE` and upserts with generated ids got 1062. MySQL was not compared.
-- With `useCursorFetch`, Connector/J reports a query timeout as error 1317.
+| Lead | Result |
+|---|---|
+| `SELECT ... WHERE 1 = 0` takes the transaction's snapshot | [Fixed](bug-impossible-where-takes-snapshot-and-locks.md) |
+| An upsert of an existing row in a table that is newer than the snapshot succeeds | [Fixed](bug-small-differences.md) |
+| Locking reads under a `READ` lock that is held across `import complete` see newer rows | [Fixed](bug-import-ignores-read-locks.md) |
+| A session with `time_zone = 'EST'` gets 1298 on an earlier release | [Fixed](bug-time-zone-link-fails-on-earlier-release.md) |
+| A routed session that lost its table locks is told that it was killed | The message now names that cause too |
+| `cancelReservation` lowers the counter below an explicit id | [Fixed](bug-cancelled-reservation-passes-explicit-id.md) earlier |
+| Beside concurrent explicit ids, statements with generated ids get 1062 | No bug: an explicit id can take a value that another statement has reserved. In 8 s of nine sessions, MySQL refused 549 of 18,230 replacements and its upserts updated 899 such rows; Quorate refused 2 of 3,034 and updated 5. |
+| With server-side statements, Connector/J reports a query timeout as error 1317 | No bug. The driver checks its timer only if the first packet is no error, so an `UPDATE` gives 1317 on MySQL too. For a query, MySQL sends the columns first, and the driver throws without reading them. With 251 columns that broke the connection to MySQL, while Quorate's stayed usable, so the order is not copied. |
