@@ -42,6 +42,9 @@ public record NodeStatus(
     /** The epochs of a restored or recovered group start at a multiple of this one. */
     private static final long FIRST_RESTORED_EPOCH = 1_000_000;
 
+    /** Each second after this time has one range of epochs. */
+    private static final Instant FIRST_RANGE_TIME = Instant.parse("2026-01-01T00:00:00Z");
+
     public enum Role {
         PRIMARY,
         REPLICA
@@ -129,6 +132,12 @@ public record NodeStatus(
     /** Returns a number that is 0 for the epochs of a new group, and higher after each restore or recovery. */
     public static long computeEpochRange(long epoch) {
         return epoch / FIRST_RESTORED_EPOCH;
+    }
+
+    /** Returns whether the group was restored or recovered after {@code time}, by the clock of the host that did so. */
+    public boolean isRestoredAfter(Instant time) {
+        return getRestoreId() != null
+                && FIRST_RANGE_TIME.plusSeconds(computeEpochRange(epoch) - 1).isAfter(time);
     }
 
     /** Returns a value that changes with each restore or recovery of the group, and is null before the first. */

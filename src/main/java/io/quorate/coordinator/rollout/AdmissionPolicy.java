@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -14,7 +15,7 @@ import java.util.stream.Stream;
 /** Decides which pending groups of a rollout may start. */
 record AdmissionPolicy(Rollout rollout, RolloutObservations observations, GroupGateway gateway, Instant now) {
     /** Returns the rollout's tasks with as many groups admitted as the limits allow, except for {@code queuedGroups}. */
-    List<GroupTask> admitGroups(HostBudget budget, Set<String> queuedGroups) {
+    List<GroupTask> admitGroups(HostBudget budget, Set<String> queuedGroups, RolloutOrder order) {
         long freeSlotCount = countFreeSlots();
         boolean needsCanary = countMissingCanaries() > 0;
         Set<String> startableGroups = rollout.listStartableGroups();
@@ -27,7 +28,10 @@ record AdmissionPolicy(Rollout rollout, RolloutObservations observations, GroupG
             }
             if (!queuedGroups.contains(task.group())) {
                 gateway.findPrimaryStatus(task.group())
+                        // A later round handles a restore that this one has missed.
+                        .filter(primary -> Objects.equals(task.restoreId(), primary.getRestoreId()))
                         .filter(_ -> reserveHosts(task, budget))
+                        .filter(primary -> !order.mayLackEarlierRollout(task.group(), primary))
                         .ifPresent(primary -> admitted.put(task.group(), task.admit(primary)));
             } else if (needsCanary && gateway.hasPrimary(task.group())) {
                 // No other group replaces a canary that only waits for its turn.

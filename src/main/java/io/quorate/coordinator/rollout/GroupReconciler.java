@@ -2,6 +2,8 @@ package io.quorate.coordinator.rollout;
 
 import io.quorate.cluster.OperationException;
 import io.quorate.cluster.OperationException.Kind;
+import io.quorate.cluster.admin.Empty;
+import io.quorate.cluster.admin.NodeApi;
 import io.quorate.cluster.admin.migration.GroupMigration;
 import io.quorate.cluster.admin.migration.GroupMigration.State;
 import io.quorate.cluster.admin.migration.MigrationApi;
@@ -29,7 +31,7 @@ record GroupReconciler(GroupGateway gateway, Rollout rollout, GroupTask task, Ro
 
     record Unavailable(String reason) implements Result {}
 
-    /** The group has not started this attempt, because the task is paused or has {@code waitReason}. */
+    /** The group has not started this attempt, because it was restored, or the task is paused or has {@code waitReason}. */
     record Deferred(@Nullable String waitReason) implements Result {}
 
     /**
@@ -95,7 +97,9 @@ record GroupReconciler(GroupGateway gateway, Rollout rollout, GroupTask task, Ro
         if (task.controls().cancelled()) {
             return Optional.empty();
         }
+        // The last observation of the group may precede a restore.
         return task.controls().paused()
+                        || task.isGroupRestored(gateway.callPrimary(task.group(), NodeApi.STATUS, Empty.INSTANCE))
                 ? Optional.of(new Deferred(null))
                 : order.findWaitReason(task.group()).map(Deferred::new);
     }

@@ -203,6 +203,12 @@ record GroupTask(
                 : this;
     }
 
+    /** Pauses this pending task once for each restore of its group after {@code submissionTime}. */
+    GroupTask handleRestoreBeforeAdmission(NodeStatus primary, Instant submissionTime) {
+        GroupTask compared = new GroupTask(group, admitted, attempt, controls, outcome, primary.getRestoreId());
+        return !equals(compared) && primary.isRestoredAfter(submissionTime) ? compared.pauseAfterRestore() : compared;
+    }
+
     /** A restored state may lack later decisions of the operator, who must therefore resume the task. */
     GroupTask pauseAfterRestore() {
         Controls paused = controls.replaceWith(new Controls(

@@ -115,6 +115,19 @@ public record Rollout(
                 : next.withSchedule(createdAt, unordered, List.of());
     }
 
+    /** Like {@link #withTasks}, but pauses the pending tasks if a restore has undone a rollback that held them back. */
+    Rollout withVerifiedTasks(List<GroupTask> verifiedTasks) {
+        boolean hasLostHalt = tasks.stream()
+                .filter(GroupTask::isHalting)
+                .anyMatch(halting -> verifiedTasks.stream()
+                        .anyMatch(task -> task.group().equals(halting.group())
+                                && !task.isHalting()
+                                && !Objects.equals(task.restoreId(), halting.restoreId())));
+        return withTasks(verifiedTasks.stream()
+                .map(task -> hasLostHalt && task.isPending() ? task.pauseAfterRestore() : task)
+                .toList());
+    }
+
     /** Returns the next revision, in which {@code control} is applied to the tasks of {@code selection}. */
     Rollout applyControl(MigrationApi.ControlRequest control, Predicate<GroupTask> selection, Instant now) {
         Rollout next = withTasks(tasks.stream()

@@ -63,14 +63,15 @@ final class RolloutDriver {
     Rollout verifyOutcomes(Rollout rollout, boolean asksEveryGroup) {
         Map<String, LayoutVersion> versions = observations.get(rollout.getId()).verifiedVersions;
         Map<String, LayoutVersion> newVersions = new ConcurrentHashMap<>();
-        Rollout verified = rollout.withTasks(Parallel.mapAll(rollout.tasks(), task -> {
+        Rollout verified = rollout.withVerifiedTasks(Parallel.mapAll(rollout.tasks(), task -> {
             GroupTask.Outcome outcome = task.outcome();
             NodeStatus primary = gateway.findPrimaryStatus(task.group()).orElse(null);
-            // A restore pauses the tasks, and may have lost their admission.
-            if (primary != null
-                    && task.isPending()
-                    && (asksEveryGroup || task.controls().paused())) {
-                return new OutcomeVerifier(gateway, rollout).verifyPendingTask(task, primary);
+            if (primary != null && task.isPending()) {
+                GroupTask pending = task.handleRestoreBeforeAdmission(primary, rollout.createdAt());
+                // A restore pauses the tasks, and may have lost their admission.
+                return asksEveryGroup || pending.controls().paused()
+                        ? new OutcomeVerifier(gateway, rollout).verifyPendingTask(pending, primary)
+                        : pending;
             }
             if (outcome == null
                     || primary == null
@@ -143,7 +144,7 @@ final class RolloutDriver {
         concurrentRollouts.stream()
                 .filter(other -> !other.getId().equals(rollout.getId()))
                 .forEach(other -> createPolicy(other).addRunningGroups(budget));
-        Rollout updated = rollout.withTasks(policy.admitGroups(budget, waitReasons.keySet()));
+        Rollout updated = rollout.withTasks(policy.admitGroups(budget, waitReasons.keySet(), order));
         return !updated.tasks().equals(rollout.tasks()) && store.compareAndSet(updated) ? updated : rollout;
     }
 

@@ -1,5 +1,6 @@
 package io.quorate.coordinator.rollout;
 
+import io.quorate.cluster.admin.NodeStatus;
 import io.quorate.cluster.admin.migration.GroupMigration.State;
 import io.quorate.cluster.admin.migration.MigrationApi;
 import java.util.Collections;
@@ -58,6 +59,19 @@ final class RolloutOrder {
                                 : ", which is halted; retry, revert or dismiss that rollout"));
     }
 
+    /**
+     * Returns whether a restore of {@code group} may have undone an earlier rollout. Such a rollout is stored as settled
+     * until it is compared with the group, which may happen during this round, so this method reads the store again.
+     */
+    boolean mayLackEarlierRollout(String group, NodeStatus primary) {
+        return primary.getRestoreId() != null
+                && selectOthers(store.listNewestRollouts(RolloutService.MAX_LISTED_ROLLOUT_COUNT).stream())
+                        .filter(other -> !isLater(other))
+                        .anyMatch(other -> other.tasks().stream()
+                                .filter(task -> task.group().equals(group))
+                                .anyMatch(task -> task.isGroupRestored(primary) || holdsTable(other, task)));
+    }
+
     /** Returns why it is too late to start in {@code group}, if a later rollout has changed the table there or may do so. */
     Optional<String> findOvertakeReason(String group) {
         return findOther(
@@ -100,15 +114,19 @@ final class RolloutOrder {
 
     private synchronized List<Rollout> listOthers() {
         if (others == null) {
-            Set<String> tables = resolveTables(rollout);
-            others = Stream.concat(
+            others = selectOthers(Stream.concat(
                             store.listUnsettledRollouts().stream(),
-                            store.listRolloutsSince(rollout.createdAt()).stream())
-                    .filter(other -> !other.getId().equals(rollout.getId()))
-                    .filter(other -> !Collections.disjoint(tables, resolveTables(other)))
+                            store.listRolloutsSince(rollout.createdAt()).stream()))
                     .toList();
         }
         return others;
+    }
+
+    private Stream<Rollout> selectOthers(Stream<Rollout> candidates) {
+        Set<String> tables = resolveTables(rollout);
+        return candidates
+                .filter(other -> !other.getId().equals(rollout.getId()))
+                .filter(other -> !Collections.disjoint(tables, resolveTables(other)));
     }
 
     private Set<String> resolveTables(Rollout subject) {

@@ -29,7 +29,7 @@ import java.util.stream.Stream;
 /** The operations on rollouts. Each is durable before any group is asked to act on it. Thread-safe. */
 public final class RolloutService {
     private static final int RECENT_ROLLOUT_COUNT = 5;
-    private static final int MAX_LISTED_ROLLOUT_COUNT = 100;
+    static final int MAX_LISTED_ROLLOUT_COUNT = 100;
 
     private final RolloutStore store;
     private final GroupGateway gateway;

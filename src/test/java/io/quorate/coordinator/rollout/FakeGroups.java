@@ -5,16 +5,22 @@ import io.quorate.cluster.OperationException.Kind;
 import io.quorate.cluster.admin.Endpoint;
 import io.quorate.cluster.admin.GroupView;
 import io.quorate.cluster.admin.GroupViewBuilder;
+import io.quorate.cluster.admin.NodeApi;
 import io.quorate.cluster.admin.migration.GroupMigration;
 import io.quorate.cluster.admin.migration.GroupMigration.State;
 import io.quorate.cluster.admin.migration.MigrationApi;
 import io.quorate.cluster.admin.migration.MigrationRequest;
+import io.quorate.replication.LogBase;
+import io.quorate.replication.LogPosition;
+import io.quorate.replication.NodeId;
+import io.quorate.replication.Succession;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -35,13 +41,17 @@ public final class FakeGroups implements GroupGateway {
     public final Map<String, Double> etaSeconds = new ConcurrentHashMap<>();
     volatile UnaryOperator<GroupViewBuilder> configureView = UnaryOperator.identity();
     private final Map<List<String>, FakeMigration> migrations = new LinkedHashMap<>();
+    final Map<String, Long> observedEpochs = new ConcurrentHashMap<>();
+    private final Map<String, Long> restoredEpochs = new HashMap<>();
     private final Map<List<String>, Long> revisions = new HashMap<>();
 
     @Override
     public Optional<GroupView> findGroup(String group) {
         return withoutMajority.contains(group)
                 ? Optional.empty()
-                : Optional.of(configureView.apply(new GroupViewBuilder(group)).build());
+                : Optional.of(configureView
+                        .apply(new GroupViewBuilder(group).setEpoch(observedEpochs.getOrDefault(group, 1L)))
+                        .build());
     }
 
     @Override
@@ -58,6 +68,11 @@ public final class FakeGroups implements GroupGateway {
                 throw OperationException.ofRefusal("it dropped a column");
             }
             return endpoint.responseType().cast(estimates.getOrDefault(group, new MigrationApi.Estimate(1_000, 7.5)));
+        }
+        if (endpoint.equals(NodeApi.STATUS)) {
+            GroupViewBuilder view = new GroupViewBuilder(group).setEpoch(restoredEpochs.getOrDefault(group, 1L));
+            return endpoint.responseType()
+                    .cast(configureView.apply(view).build().findPrimaryStatus().orElseThrow());
         }
         if (endpoint.equals(MigrationApi.LIST)) {
             return endpoint.responseType()
@@ -98,6 +113,27 @@ public final class FakeGroups implements GroupGateway {
 
     public synchronized void failBackfills(String... groups) {
         listRunning(groups).forEach(migration -> migration.error = "duplicate entry");
+    }
+
+    /** Restores a backup in which the migrations of {@code group} are unfinished, or absent unless {@code keepsMigrations}. */
+    synchronized void restoreGroup(String group, Instant time, boolean keepsMigrations) {
+        long epoch = Succession.createRestoredState(
+                        1,
+                        time,
+                        new LogBase(new LogPosition(1, 1), Succession.createMembership(new NodeId("n1"), "")),
+                        new Random(1))
+                .epoch();
+        restoredEpochs.put(group, epoch);
+        observedEpochs.put(group, epoch);
+        withoutMajority.remove(group);
+        migrations.values().removeIf(migration -> migration.group.equals(group) && !keepsMigrations);
+        migrations.values().stream()
+                .filter(migration -> migration.group.equals(group))
+                .forEach(migration -> {
+                    migration.error = null;
+                    migration.backfilled = false;
+                    migration.paused = true;
+                });
     }
 
     private Stream<FakeMigration> listRunning(String... groups) {

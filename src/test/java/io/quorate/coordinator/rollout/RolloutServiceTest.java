@@ -26,6 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class RolloutServiceTest {
     private static final List<String> GROUPS = List.of("g1", "g2", "g3", "g4", "g5");
+    private static final Instant RESTORE_TIME = Instant.parse("2027-01-01T00:00:00Z");
     private static final TableResolver TABLE_RESOLVER = (_, statement) ->
             Arrays.stream(statement.split(" ")).skip(2).limit(1).collect(Collectors.toSet());
 
@@ -710,6 +711,60 @@ class RolloutServiceTest {
                 .isInstanceOfSatisfying(
                         OperationException.class,
                         e -> assertThat(e.getKind()).isEqualTo(OperationException.Kind.OUTCOME_UNKNOWN));
+    }
+
+    @Test
+    void startsNoPendingGroupWhenRestoreUndoesHaltingRollback() {
+        startRollout(0, 2, false);
+        groups.failBackfills("g2");
+        service.advanceRollouts();
+        groups.finishBackfills("g1");
+        service.advanceRollouts();
+        service.dismissRollout("m1");
+
+        groups.restoreGroup("g2", RESTORE_TIME, true);
+        service.reviewSettledRollouts();
+
+        assertRunningGroups();
+        applyControl(Action.RESUME);
+        assertRunningGroups("g2", "g3");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void runsEarlierRolloutFirstInRestoredGroup(boolean submittedAfterRestore) {
+        startRollout(0, 5, false);
+        finishAllRollouts();
+        groups.withoutMajority.add("g2");
+        now = RESTORE_TIME.plusSeconds(submittedAfterRestore ? 1 : -1);
+        startOtherRollout("m2", "t");
+
+        groups.restoreGroup("g2", RESTORE_TIME, false);
+        finishAllRollouts();
+
+        assertThat(groups.listAttempts("g2")).isEmpty();
+        applyControl(Action.RETRY);
+        finishAllRollouts();
+        assertThat(groups.listAttempts("g2"))
+                .isEqualTo(submittedAfterRestore ? List.of("m1#1", "m2#1") : List.of("m1#1"));
+        assertThat(service.showRollout("m2").state()).isEqualTo(submittedAfterRestore ? State.COMPLETED : State.PAUSED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void pausesPendingTaskOfRestoredGroup(boolean hasOutdatedObservation) {
+        groups.withoutMajority.add("g2");
+        startRollout(0, 5, false);
+
+        groups.restoreGroup("g2", RESTORE_TIME, false);
+        long epoch = hasOutdatedObservation ? groups.observedEpochs.remove("g2") : groups.observedEpochs.get("g2");
+        finishAllRollouts();
+        groups.observedEpochs.put("g2", epoch);
+
+        assertState(State.PAUSED);
+        assertThat(groups.listAttempts("g2")).isEmpty();
+        applyControl(Action.RESUME);
+        assertRunningGroups("g2");
     }
 
     @Test
