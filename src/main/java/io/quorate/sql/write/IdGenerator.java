@@ -27,7 +27,8 @@ final class IdGenerator {
     private long nextId;
 
     private long endId;
-    private int reservationSize;
+    /** The size of the last reservation, less the insertions attempted since. */
+    private int remainingAttemptCount;
 
     IdGenerator(TableWrites writes, AutoIncrementSequence sequence, boolean hasQuery, int rowCount) {
         this.writes = writes;
@@ -48,14 +49,14 @@ final class IdGenerator {
         }
         if (Long.compareUnsigned(nextId, endId) >= 0) {
             assignedIds.clear();
-            if (hasQuery) {
-                reservationSize = Math.clamp(2L * reservationSize, 1, MAX_QUERY_RESERVATION_SIZE);
-            } else {
-                reservationSize = reservationSize == 0 ? rowCount : rowCount - rowIndex;
+            if (remainingAttemptCount == 0) {
+                remainingAttemptCount = reservations.isEmpty() && !hasQuery
+                        ? rowCount
+                        : (int) Math.min(Math.pow(2, reservations.size()), MAX_QUERY_RESERVATION_SIZE);
             }
-            reservations.add(counter.reserveValues(reservationSize, sequence));
+            reservations.add(counter.reserveValues(remainingAttemptCount, sequence));
             nextId = reservations.getLast().firstValue();
-            endId = sequence.skipValues(nextId, reservationSize);
+            endId = sequence.skipValues(nextId, remainingAttemptCount);
             if (!counter.isUsable(nextId)) {
                 throw counter.isUsable(reservations.getLast().previousValue())
                         ? createRangeError(rowIndex)
@@ -63,6 +64,11 @@ final class IdGenerator {
             }
         }
         return nextId;
+    }
+
+    /** InnoDB counts each attempt to insert a row, and a further reservation covers only the remaining ones. */
+    void recordAttempt() {
+        remainingAttemptCount = Math.max(0, remainingAttemptCount - 1);
     }
 
     /** Records that a row with {@code id}, which is positive, was inserted. */

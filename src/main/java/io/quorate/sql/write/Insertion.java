@@ -164,15 +164,17 @@ final class Insertion {
             generatedId = ids.generateId(rowIndex);
             row[counterPosition] = Numbers.fromUnsigned(generatedId);
         }
+        ids.recordAttempt();
         TableWrites.Conflict conflict;
         do {
             conflict = writes.writeRow(null, row, changesDuplicates());
+            if (conflict != null && counterPosition >= 0 && generatedId == 0 && plan.query() != null) {
+                // As in InnoDB, even a duplicate row of a query raises the counter.
+                writes.getAutoIncrementCounter().advancePast(row[counterPosition]);
+            }
         } while (conflict != null && !resolveConflict(conflict, row));
         if (conflict == null) {
             recordInsertion(row);
-        } else if (plan.query() != null && counterPosition >= 0) {
-            // As in InnoDB, even a duplicate row of a query raises the counter.
-            writes.getAutoIncrementCounter().advancePast(row[counterPosition]);
         }
         editor.finishRow();
     }
@@ -207,6 +209,9 @@ final class Insertion {
         // MySQL replaces a row in place at the last unique index, and counts no deletion if nothing changes.
         boolean atLastUniqueIndex = IntStream.range(conflict.indexNumber() + 1, table.getIndexCount())
                 .noneMatch(number -> table.getIndex(number).unique());
+        if (!atLastUniqueIndex) {
+            ids.recordAttempt();
+        }
         int rowIdPosition = table.getRowIdPosition();
         if (atLastUniqueIndex && rowIdPosition >= 0) {
             row[rowIdPosition] = existing.getValues()[rowIdPosition];
