@@ -25,6 +25,15 @@ class ConnectionIdRangesTest {
                 .allSatisfy(range -> assertThat(range).isEven().isBetween(94, 2046));
     }
 
+    @Test
+    void separatesAsManyRoutersAsEarlierReleases() {
+        List<String> ids = listIds(1023);
+
+        assertThat(ids.stream().map(id -> computeFirstRange(id, ids)))
+                .doesNotHaveDuplicates()
+                .allSatisfy(range -> assertThat(range).isEven().isBetween(2, 2046));
+    }
+
     private static List<String> listIds(int count) {
         return IntStream.rangeClosed(1, count).mapToObj(number -> "r" + number).toList();
     }
