@@ -7,6 +7,6 @@ MySQL 8.4 runs them.
 
 `LAST_INSERT_ID(x)` has a side effect, so it gave no key range. With a literal argument that effect is the same in every evaluation, and
 `ConditionAnalyzer` now uses the call as a key. `KeyRestriction` now derives ranges from `<=>` of rows, and finds two different integers for one column.
-Like `WHERE FALSE`, such a contradiction still scans the table. [Other differences](differential-tolerances.md#sql_safe_updates) depend on MySQL's optimizer.
+Such a contradiction still scans the table. [Other differences](differential-tolerances.md#sql_safe_updates) depend on MySQL's optimizer.
 
 `MysqlDifferenceTest.acceptsPredicateUnderSafeUpdates` was an expected failure and is now a plain test, with one more predicate.

@@ -48,6 +48,13 @@ class EmptyScanTest extends EngineTestBase {
     }
 
     @Test
+    void reportsWarningOfConstantOnce() {
+        assertThat(first.execute("SELECT COUNT(*) FROM t WHERE '1a'")).isEqualTo("2");
+
+        assertThat(first.execute("SHOW WARNINGS")).containsOnlyOnce("1292");
+    }
+
+    @Test
     void acceptsTableThatIsNewerThanSnapshot() {
         first.executeAll("BEGIN", "SELECT * FROM t");
         second.executeAll("CREATE TABLE u (id INT PRIMARY KEY)");

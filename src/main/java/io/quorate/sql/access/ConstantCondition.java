@@ -38,9 +38,9 @@ interface ConstantCondition {
 
     private static boolean evaluatesToFalse(Expression condition, EvaluationContext context) {
         try {
-            return !condition.isTrue(new Object[0], context);
+            return !context.evaluateWithoutWarnings(condition);
         } catch (SqlException _) {
-            // The scan reports the error if the predicate of a row depends on this operand.
+            // The scan reports the error or warning if the predicate of a row depends on this operand.
             return false;
         }
     }

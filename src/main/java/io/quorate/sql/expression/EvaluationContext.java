@@ -49,4 +49,9 @@ public interface EvaluationContext {
     default Collation getConnectionCollation() {
         return getSessionAccess().getConnectionCollation();
     }
+
+    /** Evaluates a {@code condition} without columns. A context that records warnings throws the first one instead. */
+    default boolean evaluateWithoutWarnings(Expression condition) {
+        return condition.isTrue(new Object[0], this);
+    }
 }

@@ -18,6 +18,7 @@ import io.quorate.sql.StatementContext;
 import io.quorate.sql.UpdateResult;
 import io.quorate.sql.expression.Binding;
 import io.quorate.sql.expression.Evaluator;
+import io.quorate.sql.expression.Expression;
 import io.quorate.sql.expression.SessionAccess;
 import io.quorate.sql.function.ExpressionBinder;
 import io.quorate.sql.parse.LexicalMode;
@@ -74,6 +75,7 @@ final class Execution implements ExecutionContext, StatementContext {
     private @Nullable Caches caches;
     private @Nullable SessionSchemaLock schemaLock;
     private boolean strict;
+    private boolean throwsWarnings;
     private int evaluationCount;
 
     /** The state that point reads and writes never need. */
@@ -215,7 +217,20 @@ final class Execution implements ExecutionContext, StatementContext {
     }
 
     @Override
+    public boolean evaluateWithoutWarnings(Expression condition) {
+        throwsWarnings = true;
+        try {
+            return ExecutionContext.super.evaluateWithoutWarnings(condition);
+        } finally {
+            throwsWarnings = false;
+        }
+    }
+
+    @Override
     public void addWarning(SqlException condition) {
+        if (throwsWarnings) {
+            throw condition;
+        }
         diagnostics.addCondition(Diagnostics.Level.WARNING, condition);
     }
 
