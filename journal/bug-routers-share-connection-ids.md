@@ -7,7 +7,7 @@ A router's range of ids came from its index in the cluster file at its start, an
 holder of a named lock by its connection id alone.
 
 - `ConnectionIdRanges` derives the ranges from the router's id, above those of earlier releases. Routers of one file never
-  share a range. A cluster file can now have 977 routers instead of 1,023.
+  share a range. There are 977 such slots; the rest of a file's 1,023 routers take the lower ranges by their index.
 - Each listener starts at a random one of its range's 1,048,575 ids. This covers a restart, and the one pair of names in
   977 that has the same hash without being in the same file.
 - The record of a lock's grant also has the router's random 64-bit session id, and only that session can restore the
