@@ -10,6 +10,7 @@ import io.quorate.cluster.admin.GroupMember;
 import io.quorate.cluster.admin.NodeStatus;
 import io.quorate.cluster.admin.RecoveryApi;
 import io.quorate.cluster.admin.check.CheckApi;
+import io.quorate.cluster.admin.check.CheckReport;
 import io.quorate.node.snapshot.IncomingDirectory;
 import io.quorate.node.snapshot.SnapshotDownload;
 import io.quorate.platform.Directories;
@@ -67,7 +68,9 @@ public final class BackupCreator {
 
     public BackupManifest createBackup() throws IOException {
         Path directory = request.directory();
-        if (!Files.exists(transferFile) || Files.exists(directory.resolve(BackupManifest.FILE_NAME))) {
+        if (!Files.exists(transferFile)
+                || (Files.exists(directory.resolve(BackupManifest.FILE_NAME))
+                        && BackupManifest.read(directory).confirmed())) {
             Backups.requireEmptyDirectory(directory, "choose a new directory");
         }
         BackupSource source = selectSource();
@@ -77,9 +80,7 @@ public final class BackupCreator {
                 throw OperationException.ofRefusal("another process is writing a backup to " + directory);
             }
             BackupManifest manifest = copyWithRetries(source, readTransferId(file));
-            Backups.syncFiles(BackupManifest.getTablesDirectory(directory), manifest);
-            manifest.write(directory);
-            Directories.syncDirectory(directory.resolve(".."));
+            writeManifest(manifest);
             download.deleteFiles();
             Files.delete(transferFile);
             return manifest;
@@ -145,7 +146,9 @@ public final class BackupCreator {
         NodeStatus status = waitForApply(source);
         long groupId = HexFormat.fromHexDigitsToLong(Objects.requireNonNullElse(status.groupId(), "0"));
         Path snapshot = downloadSnapshot(source, groupId, transferId);
-        if (selector.hasDiverged(source)) {
+        CheckReport.Result checkResult =
+                source.confirmed() ? selector.recheckSource(source) : CheckReport.Result.INCOMPLETE;
+        if (checkResult == CheckReport.Result.INCONSISTENT) {
             download.deleteFiles();
             throw new IOException("a consistency check after the copy has found a fault in its data");
         }
@@ -153,6 +156,7 @@ public final class BackupCreator {
         long logIndex = Store.prepareSnapshot(copy, StoreOptions.SMALL).getAppliedIndex();
         List<TableContent> tables = new StoreCheckpoint(copy).readTables(TableContent::readTables);
         Path tablesDirectory = BackupManifest.getTablesDirectory(request.directory());
+        Files.deleteIfExists(request.directory().resolve(BackupManifest.FILE_NAME));
         Directories.deleteRecursively(tablesDirectory);
         Files.move(copy, tablesDirectory);
         BackupManifest manifest = new BackupManifest(
@@ -163,11 +167,24 @@ public final class BackupCreator {
                 logIndex,
                 Instant.now(),
                 BackupManifest.describeFiles(tablesDirectory),
-                source.confirmed(),
+                checkResult == CheckReport.Result.CONSISTENT,
                 tables);
         BackupManifest.describeMismatches(tables)
                 .ifPresent(mismatches -> selector.reportUnconfirmed("on node " + status.id() + ", " + mismatches));
+        if (source.confirmed() && !manifest.confirmed()) {
+            // If the group is lost, this may be the last copy. The transfer file stays, so that a later run continues.
+            writeManifest(manifest);
+            selector.reportUnconfirmed(
+                    "the consistency check after the copy did not confirm the data of %s, so the backup has confirmed=false"
+                            .formatted(status.id()));
+        }
         return manifest;
+    }
+
+    private void writeManifest(BackupManifest manifest) throws IOException {
+        Backups.syncFiles(BackupManifest.getTablesDirectory(request.directory()), manifest);
+        manifest.write(request.directory());
+        Directories.syncDirectory(request.directory().resolve(".."));
     }
 
     private NodeStatus waitForApply(BackupSource source) throws IOException {

@@ -22,6 +22,8 @@ final class SourceSelector {
     private static final Duration PRIMARY_TIMEOUT = Duration.ofSeconds(5);
 
     private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+    private static final Duration RESTART_TIMEOUT = Duration.ofSeconds(10);
+    private static final int MAX_RECHECK_COUNT = 3;
 
     private final ClusterClient client;
     private final BackupRequest request;
@@ -74,31 +76,31 @@ final class SourceSelector {
                 isConfirmed.test(source));
     }
 
-    /**
-     * Returns whether a second check finds a difference on a confirmed source, which may have arisen between the first
-     * check and the checkpoint. A copy is not given up because the source or its group has failed since.
-     */
-    boolean hasDiverged(BackupSource source) {
-        if (!source.confirmed()) {
-            return false;
-        }
+    /** Checks {@code source} again, for a difference that arose between the first check and the checkpoint. */
+    CheckReport.Result recheckSource(BackupSource source) {
         String id = source.member().id();
-        String reason = "not every range was compared";
         try {
-            CheckReport report = runCheck();
-            if (report.findings().stream().anyMatch(finding -> finding.nodes().contains(id))) {
-                return true;
-            }
-            if (report.isConfirmed(id)) {
-                return false;
+            for (int attempt = 0; attempt < MAX_RECHECK_COUNT; attempt++) {
+                // A check does not wait for a node that is down at its start.
+                Deadline.after(request.deadline().limitTimeout(RESTART_TIMEOUT))
+                        .waitUntil(
+                                () -> client.getAdminClient()
+                                        .findStatus(source.member().httpAddress(), ClusterClient.STATUS_TIMEOUT)
+                                        .isPresent(),
+                                POLL_INTERVAL);
+                CheckReport report = runCheck();
+                if (report.findings().stream()
+                        .anyMatch(finding -> finding.nodes().contains(id))) {
+                    return CheckReport.Result.INCONSISTENT;
+                }
+                if (report.isConfirmed(id)) {
+                    return CheckReport.Result.CONSISTENT;
+                }
             }
         } catch (OperationException e) {
-            reason = OperationException.describeCause(e);
+            request.diagnostics().accept("warning: " + OperationException.describeCause(e));
         }
-        request.diagnostics()
-                .accept("warning: node %s was confirmed before the copy, but not again after it: %s"
-                        .formatted(id, reason));
-        return false;
+        return CheckReport.Result.INCOMPLETE;
     }
 
     private OptionalLong waitForAcknowledgedIndex() {

@@ -127,6 +127,41 @@ class BackupFaultIT {
     }
 
     @Test
+    void doesNotConfirmCopyWhoseSecondCheckIsIncomplete() throws Exception {
+        List<String> replicas = CLUSTER.listReplicas(GROUP);
+        String source = replicas.getFirst();
+        List<String> killedNodes = replicas.subList(1, 4);
+        AtomicBoolean isMajorityKilled = new AtomicBoolean();
+        // The warning about another node follows the first check, and precedes the copy.
+        BackupRequest request = new BackupRequest(
+                CLUSTER.getConfig().getGroup(GROUP),
+                backup,
+                source,
+                false,
+                Deadline.after(ClusterFixture.TIMEOUT.multipliedBy(2)),
+                message -> {
+                    if (message.contains("differs from the majority") && !isMajorityKilled.getAndSet(true)) {
+                        killedNodes.forEach(node -> CLUSTER.getProcess(node).kill());
+                    }
+                });
+
+        damage.runWithoutBackgroundCheck(() -> {
+            damage.truncateIndexes(replicas.getLast(), "items", 0, 0, 1);
+            try {
+                assertThatThrownBy(new BackupCreator(CLUSTER.getCluster().getClient(), request)::createBackup)
+                        .hasMessageContaining("after the copy did not confirm the data of " + source);
+            } finally {
+                killedNodes.parallelStream().forEach(CLUSTER::startProcess);
+            }
+        });
+
+        assertThat(verifyBackup().assertExitCode(0).stdout()).contains("confirmed=false");
+        table.assertCompleteOnEveryMember();
+        createBackup().assertExitCode(0);
+        assertThat(verifyBackup().assertExitCode(0).stdout()).contains("rows=5000 confirmed=true");
+    }
+
+    @Test
     void quarantinesSourceWhoseCachedBlockIsCorruptOnDisk() throws SQLException {
         String node = CLUSTER.listReplicas(GROUP).getLast();
         damage.runWithoutBackgroundCheck(() -> {
