@@ -7,7 +7,7 @@
 
 **Cause.** The repair listed every node that it had missed, however few remained, and only a primary could end a listing.
 
-**Fix.**
+**Fix.** The first point broke a promise and was [reversed](bug-uncompared-node-serves-during-repair.md); the second now ends this outage.
 
 - Missed nodes are suspended only once a majority of the voters is compared, so every failover can reach a compared node. Until then they request passes,
   and serve like any node at the start of a repair. The chosen node alone decides until a majority is known to hold its copy.

@@ -13,6 +13,7 @@ The cost is that a node which missed any range of the pass is out of service for
 The first version only polled the list, every 250 ms, and a returning node served its copy for that long. `PendingComparisonGuard` now
 suspends it before the entry with the list is stored, and at a start with a stored list. Apply therefore decodes each saved state of
 the check. Until a running node applies that entry, it is a lagging replica, and serves its old rows within the limit on their age.
+Suspension [now starts with the repair](bug-uncompared-node-serves-during-repair.md).
 
 Tests: `GroupCheckIT.replacesExtraRowsAndTheirCheckpointsOnceTheMajorityIsChosen` needed a second `group repair` for the
 node that had been absent, and now requires that the first one covers it. `RangeVerdictTest` has a new case.

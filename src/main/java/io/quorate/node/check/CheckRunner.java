@@ -91,6 +91,11 @@ final class CheckRunner {
             throw OperationException.ofRefusal("cannot repair group %s from node=%s, which is not a reachable member"
                     .formatted(context.group(), node));
         }
+        if (!context.listMembers(Member::voter).contains(node)) {
+            throw OperationException.ofRefusal(
+                    "cannot repair group %s from node=%s, which has no vote yet and so cannot be the primary"
+                            .formatted(context.group(), node));
+        }
         if (listReplicas(ReplicationStatus.ReplicaStatus::awaitingSnapshot).contains(node)) {
             throw OperationException.ofRefusal(
                     "cannot repair group %s from node=%s, which lacks writes that the log no longer holds"

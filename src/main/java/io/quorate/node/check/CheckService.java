@@ -2,15 +2,12 @@ package io.quorate.node.check;
 
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.Labels;
-import io.quorate.cluster.Deadline;
 import io.quorate.cluster.PeriodicTask;
 import io.quorate.cluster.admin.NodeStatus;
 import io.quorate.cluster.admin.check.CheckApi;
 import io.quorate.cluster.http.GaugeSet;
 import io.quorate.cluster.http.HttpRoutes;
 import io.quorate.node.replica.TableRepair;
-import io.quorate.replication.Role;
-import io.quorate.replication.RoleState;
 import io.quorate.sql.CommitService;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -23,14 +20,13 @@ import java.util.function.BooleanSupplier;
 public final class CheckService implements AutoCloseable {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
     private static final Duration VERIFICATION_INTERVAL = Duration.ofSeconds(2);
-    private static final Duration PROMOTION_TIMEOUT = Duration.ofSeconds(15);
-    private static final Duration PROMOTION_POLL_INTERVAL = Duration.ofMillis(10);
     private static final int MAX_ALERT_COUNT = 10;
 
     private final CheckContext context;
     private final DamageMonitor damageMonitor;
     private final DigestServer digestServer;
     private final CheckRunner runner;
+    private final RepairStarter repairStarter;
     private final List<PeriodicTask> tasks = new ArrayList<>();
 
     /** Must precede the start of replication. */
@@ -39,6 +35,7 @@ public final class CheckService implements AutoCloseable {
         damageMonitor = new DamageMonitor(context, repair, new QuarantineFiles(dataDirectory));
         digestServer = new DigestServer(context, damageMonitor);
         runner = new CheckRunner(context, digestServer, damageMonitor.getArbiter());
+        repairStarter = new RepairStarter(context, runner, damageMonitor);
     }
 
     /** The background check pauses for a limited time while {@code isBuildRunning}. */
@@ -55,7 +52,7 @@ public final class CheckService implements AutoCloseable {
         routes.addEndpoint(CheckApi.PLAN, _ -> runner.planPass());
         routes.addAction(CheckApi.VERIFY_FILES, _ -> context.store().verifyFiles());
         routes.addEndpoint(CheckApi.STEP, request -> runner.runStep(request, Set.of()));
-        routes.addAction(CheckApi.REPAIR, request -> chooseCopy(request.source()));
+        routes.addAction(CheckApi.REPAIR, request -> repairStarter.chooseCopy(request.source()));
         registry.register(new GaugeSet<CheckState>(
                         () -> List.of(CheckState.readState(context.store())),
                         _ -> Labels.of("group", context.group(), "node", context.getNodeName()))
@@ -75,25 +72,6 @@ public final class CheckService implements AutoCloseable {
                         "quorate_check_unfinished_indexes",
                         "Indexes that the current background pass has yet to finish",
                         state -> state.progress().pass().positions().size()));
-    }
-
-    /** A group without a primary may have only nodes that are out of service, so the chosen one is promoted first. */
-    private void chooseCopy(String source) {
-        if (!source.equals(context.getNodeName())
-                || context.replica().getRoleState().primary() != null) {
-            runner.setReference(source);
-            return;
-        }
-        damageMonitor.runAsChosenNode(() -> {
-            Deadline.after(PROMOTION_TIMEOUT).waitUntil(this::hasWritablePrimary, PROMOTION_POLL_INTERVAL);
-            runner.setReference(source);
-        });
-    }
-
-    private boolean hasWritablePrimary() {
-        RoleState state = context.replica().getRoleState();
-        return context.commits().getWritableEpoch() != CommitService.NO_EPOCH
-                || (state.role() == Role.REPLICA && state.primary() != null);
     }
 
     /** Runs {@code recovery}, which makes this node the only member. Blocks. */

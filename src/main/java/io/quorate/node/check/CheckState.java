@@ -64,15 +64,10 @@ record CheckState(
                 && (reference.pendingNodes != null || progress.hasCovered(reference.node, reference.logIndex));
     }
 
-    /**
-     * Returns whether {@code node} must not serve until a pass has compared it. That starts only once a majority of
-     * {@code voters} has been compared, so that every failover can reach a node that this rule leaves in service.
-     */
+    /** Returns whether {@code node} must not serve until a pass has compared it. {@code voters} is empty if unknown. */
     boolean isSuspended(String node, Set<String> voters) {
-        long comparedCount =
-                voters.stream().filter(voter -> !isUncompared(voter)).count();
         // Without a voter to compare with, as after a recovery, the suspension would never end.
-        return isAwaited(node) && (getReferenceNode() == null ? comparedCount > 0 : 2 * comparedCount > voters.size());
+        return isUncompared(node) && (voters.isEmpty() || !voters.stream().allMatch(this::isUncompared));
     }
 
     /** Returns the node whose data an operator has preferred to that of {@code node}, or null. */

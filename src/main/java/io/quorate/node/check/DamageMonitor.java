@@ -47,6 +47,7 @@ final class DamageMonitor {
     private volatile CheckState.@Nullable Reference pendingReference;
 
     private volatile boolean isComparisonRequired;
+    private volatile boolean isSuspensionDeferred;
 
     /** Confined to the thread of {@link #pollDamage}. */
     private Deadline outageDeadline = Deadline.after(OUTAGE_TIMEOUT);
@@ -78,7 +79,7 @@ final class DamageMonitor {
         repair.setCatchUpCondition(this::isCatchUpPermitted);
         // The membership is not known yet, so the first poll decides whether a listing at the start stands.
         boolean isListedAtStart = readLocalState()
-                .filter(state -> state.isAwaited(context.getNodeName()))
+                .filter(state -> state.isUncompared(context.getNodeName()))
                 .isPresent();
         PendingComparisonGuard guard = new PendingComparisonGuard(context.store(), isListedAtStart, this::isListed);
         comparisonGuard = guard;
@@ -94,7 +95,7 @@ final class DamageMonitor {
     }
 
     boolean isComparisonRequired() {
-        return isComparisonRequired;
+        return isComparisonRequired || comparisonGuard.isActive();
     }
 
     Optional<String> describeDamage() {
@@ -156,18 +157,35 @@ final class DamageMonitor {
         }
         repair.runWithoutSuspension(() -> {
             selection.run();
-            updatePendingComparison();
+            comparisonGuard.runPoll(this::updatePendingComparison);
             releaseReference();
         });
+    }
+
+    /** Keeps this primary in service during {@code selection}, which must choose another node and promote it. Blocks. */
+    void runBeforeSuspension(Runnable selection) {
+        isSuspensionDeferred = true;
+        try {
+            selection.run();
+        } finally {
+            isSuspensionDeferred = false;
+            updatePendingComparison();
+        }
+    }
+
+    /** Suspends service until this node has applied {@code logIndex}, and then as the stored state requires. */
+    void suspendUntilApplied(long logIndex) {
+        comparisonGuard.activateThrough(logIndex);
     }
 
     /** Lets {@code recovery} promote a node that awaits a comparison, which needs the lost majority. Blocks. */
     void runRecovery(Runnable recovery) {
         if (marker == null
-                && isComparisonRequired
+                && isComparisonRequired()
                 && !isMajority(fetchVoterStatuses().keySet())) {
             repair.runWithoutSuspension(() -> {
                 recovery.run();
+                comparisonGuard.deactivate();
                 updatePendingComparison();
             });
         } else {
@@ -206,8 +224,10 @@ final class DamageMonitor {
 
     /** Suspends service while a repair from a chosen node has not covered this node. */
     private synchronized void updatePendingComparison() {
-        Optional<CheckState> state = readLocalState().filter(local -> local.isAwaited(context.getNodeName()));
-        pendingReference = state.map(CheckState::reference).orElse(null);
+        Optional<CheckState> state = readLocalState();
+        pendingReference = state.filter(local -> local.isAwaited(context.getNodeName()))
+                .map(CheckState::reference)
+                .orElse(null);
         boolean wasRequired = isComparisonRequired;
         isComparisonRequired = state.filter(this::isListed).isPresent();
         if (wasRequired != isComparisonRequired && marker == null) {
@@ -216,7 +236,7 @@ final class DamageMonitor {
     }
 
     private boolean isListed(CheckState state) {
-        return state.isSuspended(context.getNodeName(), context.listMembers(Member::voter));
+        return !isSuspensionDeferred && state.isSuspended(context.getNodeName(), context.listMembers(Member::voter));
     }
 
     private void updateService() {

@@ -8,7 +8,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Is active from the apply of a state that lists this node for a comparison, until {@link DamageMonitor} has polled that
- * state. Thread-safe, with one thread that polls.
+ * state. Thread-safe.
  */
 final class PendingComparisonGuard {
     private static final Logger LOG = LoggerFactory.getLogger(PendingComparisonGuard.class);
@@ -29,12 +29,22 @@ final class PendingComparisonGuard {
     private void recordState(byte[] encodedState, long index) {
         try {
             if (isListed.test(CheckCodec.decodeValue(encodedState, CheckState.class))) {
-                unpolledIndex.set(index);
+                activateThrough(index);
             }
         } catch (RuntimeException e) {
             // An exception in apply would stop every node.
             LOG.warn("cannot decode the state of the consistency check: log_index={}", index, e);
         }
+    }
+
+    /** Keeps the guard active until a poll that follows the apply of {@code logIndex}. */
+    void activateThrough(long logIndex) {
+        unpolledIndex.accumulateAndGet(logIndex, Math::max);
+    }
+
+    /** After a recovery, whose log may end before the index of {@link #activateThrough}. */
+    void deactivate() {
+        unpolledIndex.set(NO_INDEX);
     }
 
     boolean isActive() {
