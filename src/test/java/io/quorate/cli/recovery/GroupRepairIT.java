@@ -66,6 +66,13 @@ class GroupRepairIT {
         table.waitForReadRefusal(CLUSTER.getConfig().getNode(node), PENDING_REASON);
     }
 
+    private void assertReadRefusal(String node) {
+        assertThat(catchThrowable(() -> table.readRows(node)))
+                .isInstanceOfSatisfying(
+                        SQLException.class,
+                        error -> assertThat(error.getErrorCode()).isEqualTo(1290));
+    }
+
     private void waitForReads(String node) {
         waitUntil(node + " serves reads", () -> catchThrowable(() -> table.readRows(node)) == null);
     }
@@ -100,17 +107,46 @@ class GroupRepairIT {
     }
 
     @Test
-    void failsOverFromTheSourceAfterAPassThatMissedEveryOtherNode() throws Exception {
+    void promotesNoUncomparedNodeUntilItIsChosen() throws Exception {
         delayApply(replicas, "10m");
         startRepairWithout(replicas);
 
         CLUSTER.getProcess(source).kill();
         delayApply(replicas, "0s");
 
+        waitUntil("the status names the command", () -> listProblems().contains("quorate group repair g1"));
+        replicas.forEach(this::assertReadRefusal);
+        assertThat(CLUSTER.readGroup(GROUP).findPrimary()).isEmpty();
+
+        CLUSTER.runJsonCommand("group", "repair", GROUP, "--from", replicas.getFirst(), "--yes");
+
         CLUSTER.waitForPrimary(GROUP);
         table.insertRows(10);
         replicas.forEach(this::waitForReads);
         CLUSTER.startProcess(source);
+    }
+
+    @Test
+    void servesOnlyTheChosenCopyOnceTheCommandHasReturned() throws Exception {
+        String formerPrimary = source;
+        source = replicas.getLast();
+        List<String> rejectedNodes = replicas.subList(0, 3);
+        damage.runWithoutBackgroundCheck(() -> {
+            rejectedNodes.forEach(node -> damage.truncateIndexes(node, "items", 0, 0, 1));
+            delayApply(rejectedNodes, "10m");
+        });
+
+        CLUSTER.runJsonCommand("group", "repair", GROUP, "--from", source, "--yes");
+
+        try {
+            rejectedNodes.forEach(this::waitForComparisonRefusal);
+            assertThat(CLUSTER.waitForPrimary(GROUP)).isEqualTo(source);
+            waitForReads(formerPrimary);
+            table.insertRows(10);
+            rejectedNodes.forEach(this::assertReadRefusal);
+        } finally {
+            delayApply(rejectedNodes, "0s");
+        }
     }
 
     @Test
