@@ -98,6 +98,9 @@ With 200 seeds instead of 20, `SafeUpdatesRun` fails on the [known](differential
 - **New refusals and aborts:** 1213 or a closed connection for a transaction that blocks a numbering; 1205 or 1213 in an unfinished import; 1412 after `SHOW CREATE TABLE`; 1235 for invalid UTF-8 in a text
   function; 1317 after two lost nodes instead of three; `drain` and membership changes beside full nodes; replies delayed by up to 10 s during a build with costly expressions.
 
+The promises of [`group repair`](bug-uncompared-node-serves-during-repair.md) and of [backups](bug-backup-confirmed-without-second-check.md) were restored later.
+Those on [damage and full disks](damage-and-full-disk-promises.md) keep their exceptions.
+
 ## Changes up to 46ebdaf
 
 Three other models, which wrote none of them, read these.
