@@ -16,10 +16,26 @@ compares that range.
 Without its fix, the backup was created. The other two tests cover only the schedule. In one run on five processes, a table that was emptied in the middle of
 a pass over 2.4 million rows was found 11 s after a promotion, and one that was emptied at the start of a build after 6 minutes.
 
-A backup can still miss damage if the second pass cannot compare the source, which it reports, or if the damaged rows are overwritten before that pass.
-Discarding a finished copy because its group has failed since would lose it when it is needed most.
+A backup can still miss damage if the damaged rows are overwritten or repaired before the second pass. If that pass is incomplete, the backup is
+[not confirmed](bug-backup-confirmed-without-second-check.md).
 
-**Why the rest stays open.** Take two runs in which a node applies the same log. In the second its files change at time T, and keep valid
+**Changes to a stopped node.** RocksDB locks a running store, so a change with valid checksums needs a stopped node or a defect in the process.
+
+| Change | Result | Test |
+|---|---|---|
+| A table file is replaced by another of the same size | RocksDB already compared its unique id with the manifest, and reports corruption. | `ExternalChangeTest` |
+| The manifest is truncated or older | It names a deleted file, or gives the exact state of an earlier applied index, as after a crash. | `ExternalChangeTest` |
+| A RocksDB tool deletes rows or drops a column family | **Was served. Fixed:** the node is out of service until a pass has compared it. | `ExternalChangeIT`. Without the fix, the first read had 0 of 5,000 rows. |
+
+Every writable open of RocksDB creates a write-ahead log file with a new number. RocksDB's `SwitchMemtable` replaces that file only after a write to it,
+and the store makes none, so the number is constant until the next open. The store records it after its own open and removes the record before the next.
+A crash at any point therefore leaves a matching record or none. A digest of the manifest was rejected, because it could be recorded only at a clean stop.
+
+Below group version 3 the other program may be an earlier release, so nothing is reported. A tool that changed nothing costs one pass and no data.
+If every voter reports an open, they all serve during that pass, because it needs a primary. A start costs three more fsyncs.
+
+**Why the rest stays open.** It needs a defect of the node or its memory, a tool that was run on every voter, or one that also removes the record.
+Take two runs in which a node applies the same log. In the second its files change at time T, and keep valid
 checksums. No peer receives anything different before the node reads the changed range for a comparison. A client can read that range first,
 however early the comparison is scheduled, and a promotion or a snapshot can come first too. So no schedule of checks closes the gap. Only a test
 of each read can: against a peer, or against a hash tree that apply maintains.
@@ -28,10 +44,10 @@ of each read can: against a peer, or against a hash tree that apply maintains.
 |---|---|
 | Compare each read with a peer | A round trip and a second execution for every read, and no reads from a replica that is cut off |
 | A hash tree over every index | A new storage format, and several more writes for each row |
-| Serve, promote or copy a node only after a pass since its start | A pass over 3 billion rows takes four hours without pauses, and needs a primary, so a restarted group would never get one. It also misses damage to a running node. |
+| Serve, promote or copy a node only after a pass since every start | A pass over 3 billion rows takes four hours without pauses, and needs a primary, so a restarted group would never get one. It also misses damage to a running node. |
 | Compare the first ranges before a switchover | It would make the test below pass, and protect neither a failover nor a replica's reads. |
 
 Damage that only removes rows is not made permanent by a snapshot while one intact node remains: that node has [extra rows](../docs/consistency.md#findings), and is never repaired automatically.
 
 Test: `GroupCheckIT.backgroundCheckDeposesAndRepairsPrimaryWithEmptyTable` promotes a node with an emptied table during a build,
-and expects the assertion of its row count to fail. `TableDamage` changed only in a comment.
+and expects the assertion of its row count to fail. `TableDamage` writes through the store's own code, as a defect would.

@@ -43,7 +43,7 @@ public final class Store implements AutoCloseable {
         this.directory = directory;
         this.options = options;
         this.cache = cache;
-        generation = Generation.open(directory.getCurrentPath(), options, cache);
+        generation = openGeneration(directory.getCurrentPath(), options, cache);
         version = generation.tables().createVersion(generation.database().readNumber(Database.APPLIED_INDEX_KEY));
         StagedWrites staged = generation.tables().getStagedWrites();
         stagedWrites = staged;
@@ -62,6 +62,28 @@ public final class Store implements AutoCloseable {
         StoreDirectory storeDirectory = new StoreDirectory(directory);
         StoreOptions limited = options.limitBlockCache(directory.toFile().getTotalSpace());
         return new Store(storeDirectory, limited, RocksOptions.createCache(limited));
+    }
+
+    private static Generation openGeneration(Path path, StoreOptions options, Cache cache) {
+        ExternalOpenDetector detector = new ExternalOpenDetector(path);
+        detector.checkLastOpen();
+        Generation opened = Generation.open(path, options, cache);
+        detector.recordOpen();
+        if (!Generation.readGroupVersion(opened.database()).isAtLeast(GroupVersion.V3)) {
+            // The other program may be an earlier release.
+            detector.deleteMarker();
+        }
+        return opened;
+    }
+
+    /** Returns whether another program may have changed the tables. A snapshot resets it, but a restart does not. Blocks. */
+    public boolean wasOpenedExternally() {
+        return new ExternalOpenDetector(generation.database().getDirectory()).hasMarker();
+    }
+
+    /** Resets {@link #wasOpenedExternally}. Blocks. */
+    public void clearExternalOpen() {
+        new ExternalOpenDetector(generation.database().getDirectory()).deleteMarker();
     }
 
     public ImportTargets getImportTargets() {
@@ -386,7 +408,7 @@ public final class Store implements AutoCloseable {
     void replaceGeneration(PreparedSnapshot snapshot) {
         Generation previous = generation;
         directory.installGeneration(snapshot.getDirectory());
-        generation = Generation.open(directory.getCurrentPath(), options, cache);
+        generation = openGeneration(directory.getCurrentPath(), options, cache);
         publishVersion(generation.tables().createVersion(snapshot.getAppliedIndex()));
         previous.closeAndDelete(maintenance::executeDeletion);
     }

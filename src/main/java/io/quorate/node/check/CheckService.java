@@ -94,6 +94,11 @@ public final class CheckService implements AutoCloseable {
             alerts.add(new NodeStatus.Alert(
                     "needs a snapshot to catch up, but may hold the only copy of some rows", repairCommand));
         }
+        if (damageMonitor.isSuspendedAfterExternalOpen()) {
+            alerts.add(new NodeStatus.Alert(
+                    "does not serve: " + ExternalOpenGuard.REASON,
+                    context.replica().getRoleState().primary() == null ? repairCommand : null));
+        }
         if (damageMonitor.isComparisonRequired()
                 && context.replica().getRoleState().primary() == null) {
             alerts.add(new NodeStatus.Alert(

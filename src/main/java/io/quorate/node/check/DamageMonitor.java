@@ -42,6 +42,7 @@ final class DamageMonitor {
     private final PeerService<Request, Response> service;
     private volatile QuarantineFiles.@Nullable Marker marker;
     private final PendingComparisonGuard comparisonGuard;
+    private final ExternalOpenGuard externalOpenGuard;
 
     /** Not null while a repair from a chosen node waits for a pass that covers this node. */
     private volatile CheckState.@Nullable Reference pendingReference;
@@ -81,9 +82,20 @@ final class DamageMonitor {
         boolean isListedAtStart = readLocalState()
                 .filter(state -> state.isUncompared(context.getNodeName()))
                 .isPresent();
-        PendingComparisonGuard guard = new PendingComparisonGuard(context.store(), isListedAtStart, this::isListed);
-        comparisonGuard = guard;
-        repair.setSuspensionCheck(() -> guard.isActive() ? PENDING_REASON : null);
+        comparisonGuard = new PendingComparisonGuard(context.store(), isListedAtStart, this::isListed);
+        externalOpenGuard = new ExternalOpenGuard(context, arbiter);
+        repair.setSuspensionCheck(this::findGuardReason);
+    }
+
+    private @Nullable String findGuardReason() {
+        if (comparisonGuard.isActive()) {
+            return PENDING_REASON;
+        }
+        return externalOpenGuard.isActive() ? ExternalOpenGuard.REASON : null;
+    }
+
+    boolean isSuspendedAfterExternalOpen() {
+        return externalOpenGuard.isActive();
     }
 
     RepairArbiter getArbiter() {
@@ -129,6 +141,7 @@ final class DamageMonitor {
         QuarantineFiles.Marker current = marker;
         boolean damaged = context.store().isDamaged();
         updateQuarantine(damaged, damaged && (current == null || !current.isDivergent()) && isDamageShared());
+        externalOpenGuard.pollComparison(this::readLocalState);
         current = marker;
         if (current != null) {
             advanceRepair(current);
@@ -159,6 +172,7 @@ final class DamageMonitor {
             selection.run();
             comparisonGuard.runPoll(this::updatePendingComparison);
             releaseReference();
+            externalOpenGuard.pollComparison(this::readLocalState);
         });
     }
 
@@ -181,12 +195,13 @@ final class DamageMonitor {
     /** Lets {@code recovery} promote a node that awaits a comparison, which needs the lost majority. Blocks. */
     void runRecovery(Runnable recovery) {
         if (marker == null
-                && isComparisonRequired()
+                && (isComparisonRequired() || externalOpenGuard.isActive())
                 && !isMajority(fetchVoterStatuses().keySet())) {
             repair.runWithoutSuspension(() -> {
                 recovery.run();
                 comparisonGuard.deactivate();
                 updatePendingComparison();
+                externalOpenGuard.pollComparison(this::readLocalState);
             });
         } else {
             recovery.run();
@@ -216,7 +231,8 @@ final class DamageMonitor {
             return true;
         }
         // A returning node has not applied the start of the repair yet.
-        return readLocalState()
+        return !externalOpenGuard.isActive()
+                && readLocalState()
                         .filter(state -> state.isUncompared(context.getNodeName()))
                         .isEmpty()
                 && !arbiter.isUncomparedAtPrimary();

@@ -1,0 +1,108 @@
+package io.quorate.cli.recovery;
+
+import static io.quorate.cli.recovery.RecoveryFixture.GROUP;
+import static io.quorate.testing.ClusterFixture.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.quorate.node.DataDirectory;
+import io.quorate.store.ExternalChange;
+import io.quorate.testing.ClusterFixture;
+import java.io.File;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Another program opens the tables of stopped nodes. */
+class ExternalChangeIT {
+    @RegisterExtension
+    static final ClusterFixture CLUSTER = new ClusterFixture(1);
+
+    private static final String REASON = "another program has opened its tables";
+
+    private final TableDamage damage = new TableDamage(CLUSTER);
+    private RecoveryFixture table;
+
+    @BeforeEach
+    void createTable() throws SQLException {
+        table = new RecoveryFixture(CLUSTER);
+        waitUntil(
+                "every node is at group version 3",
+                () -> CLUSTER.readGroup(GROUP).listStatuses().stream()
+                        .allMatch(status -> status.groupVersion().applied() >= 3));
+        waitUntil("every node is compared", () -> table.listVoterIds().stream().noneMatch(ExternalChangeIT::hasMarker));
+        table.assertCompleteOnEveryMember();
+    }
+
+    private static boolean hasMarker(String node) {
+        return Arrays.stream(getTablesDirectory(node).toFile().listFiles())
+                .anyMatch(generation -> new File(generation, "opened-externally").exists());
+    }
+
+    private static Path getTablesDirectory(String node) {
+        return new DataDirectory(CLUSTER.getConfig().getNode(node).dataDirectory()).getTablesDirectory();
+    }
+
+    /** Fails if the first successful read lacks rows. */
+    private void assertFirstReadComplete(String node) {
+        List<String> rows = new ArrayList<>();
+        waitUntil(node + " serves reads", () -> catchThrowable(() -> rows.addAll(table.readRows(node))) == null);
+        assertThat(rows).hasSize(5000);
+    }
+
+    @Test
+    void repairsChangedNodeBeforeItServes() throws Exception {
+        String node = CLUSTER.listReplicas(GROUP).getFirst();
+        damage.runWithoutBackgroundCheck(() -> {
+            CLUSTER.getProcess(node).stop();
+            ExternalChange.DELETE_ROWS.applyChange(getTablesDirectory(node));
+            CLUSTER.startProcess(node);
+
+            assertFirstReadComplete(node);
+        });
+    }
+
+    @Test
+    void promotesNoChangedNodeWhileAnUnchangedOneIsDown() throws Exception {
+        List<String> nodes = table.listVoterIds();
+        nodes.forEach(node -> CLUSTER.getProcess(node).stop());
+        ExternalChange.DROP_COLUMN_FAMILY.applyChange(getTablesDirectory(nodes.get(0)));
+        ExternalChange.OPEN_ONLY.applyChange(getTablesDirectory(nodes.get(1)));
+        ExternalChange.DELETE_ROWS_AND_COMPACT.applyChange(getTablesDirectory(nodes.get(2)));
+
+        nodes.subList(0, 3).parallelStream().forEach(CLUSTER::startProcess);
+
+        try {
+            assertThat(CLUSTER.runCommand("status", "--problems").stdout()).contains(REASON, "quorate group repair g1");
+            assertThat(CLUSTER.runCommand("failover", GROUP, "--yes").exitCode())
+                    .isEqualTo(3);
+            CLUSTER.runJsonCommand("group", "repair", GROUP, "--from", nodes.get(1), "--yes");
+            assertFirstReadComplete(nodes.get(0));
+        } finally {
+            nodes.subList(3, 5).parallelStream().forEach(CLUSTER::startProcess);
+        }
+        table.assertCompleteOnEveryMember();
+        waitUntil(
+                "the repair has ended",
+                () -> !CLUSTER.runCommand("status", "--problems").stdout().contains("repair"));
+    }
+
+    @Test
+    void resumesWithoutAnOperatorIfEveryNodeWasOpened() throws Exception {
+        List<String> nodes = table.listVoterIds();
+        nodes.forEach(node -> CLUSTER.getProcess(node).stop());
+        for (String node : nodes) {
+            ExternalChange.OPEN_ONLY.applyChange(getTablesDirectory(node));
+        }
+
+        nodes.parallelStream().forEach(CLUSTER::startProcess);
+
+        table.assertCompleteOnEveryMember();
+        table.insertRows(10);
+    }
+}
