@@ -24,6 +24,16 @@ it after a failed flush, while its log waits for space, and at a start.
 program can pass its blocks from one file to another. Deleting the table's files first would free nothing while RocksDB holds them open,
 and truncating them would destroy the snapshots and backups that link them. That program would also take the space that `DROP` frees.
 
+A second model looked for a way to free the files without a durable write, and built none of these:
+
+| Option | Why it fails |
+|---|---|
+| Delete or truncate only files without another link, and rely on the `DROP` in the log | The manifest still names them. RocksDB reports a missing file as corruption, so a restart would discard every table, on every node with such a disk. |
+| Open without `paranoid_checks` | It also accepts the lost files of other tables. The log before the `DROP` would be replayed on a table without its rows. |
+| Write the flush and the manifest into preallocated files | RocksDB truncates each file that it creates, and its Java API has no file system hook. |
+
+The `DROP` is not lost, and its space would not be usable before that program stops, so none of these risks buys a write.
+
 **Tests.** `ExhaustedDiskIT.dropFreesSpaceAfterAnotherProgramHasFilledTheDisk` failed without the release of the file.
 `dropFreesSpaceOnADiskWithoutAFreeByte` shows the open case, and is expected to fail. Each test now has its own cluster.
 `FullDiskIT.refusesARemovalThatLeavesNoMajorityWithSpace` halved the capacity to suspend two replicas, and timed out beside this change, probably
