@@ -20,6 +20,7 @@ import java.util.function.BooleanSupplier;
 public final class CheckService implements AutoCloseable {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
     private static final Duration VERIFICATION_INTERVAL = Duration.ofSeconds(2);
+    private static final Duration NOTIFICATION_INTERVAL = Duration.ofSeconds(1);
     private static final int MAX_ALERT_COUNT = 10;
 
     private final CheckContext context;
@@ -42,6 +43,8 @@ public final class CheckService implements AutoCloseable {
     public void startTasks(BooleanSupplier isBuildRunning) {
         tasks.add(PeriodicTask.start("repair the tables", POLL_INTERVAL, damageMonitor::pollDamage));
         tasks.add(PeriodicTask.start("verify the tables", VERIFICATION_INTERVAL, damageMonitor::pollReadErrors));
+        tasks.add(PeriodicTask.start(
+                "notify uncompared nodes", NOTIFICATION_INTERVAL, repairStarter::notifyUncomparedNodes));
         tasks.add(PeriodicTask.start(
                 "check consistency",
                 POLL_INTERVAL,

@@ -189,7 +189,9 @@ final class DamageMonitor {
 
     /** Suspends service until this node has applied {@code logIndex}, and then as the stored state requires. */
     void suspendUntilApplied(long logIndex) {
-        comparisonGuard.activateThrough(logIndex);
+        if (context.store().getAppliedIndex() < logIndex) {
+            comparisonGuard.activateThrough(logIndex);
+        }
     }
 
     /** Lets {@code recovery} promote a node that awaits a comparison, which needs the lost majority. Blocks. */

@@ -8,7 +8,6 @@ import io.quorate.replication.RoleState;
 import io.quorate.sql.CommitService;
 import io.quorate.store.GroupVersion;
 import java.time.Duration;
-import java.util.List;
 import java.util.Set;
 
 /** Starts a {@code group repair}: commits the choice of a node, promotes it and suspends the others. Thread-safe. */
@@ -63,11 +62,18 @@ final class RepairStarter {
 
     private void commitChoice(String source) {
         runner.setReference(source);
-        if (context.store().getGroupVersion().isAtLeast(GroupVersion.V3)) {
-            Set<String> nodes = context.listMembers(member ->
-                    !List.of(source, context.getNodeName()).contains(member.id().name()));
-            service.callNodes(nodes, new Notification(context.store().getAppliedIndex()), RESPONSE_TIMEOUT);
+        notifyUncomparedNodes();
+    }
+
+    /** Does nothing except on the primary. Call it periodically, for the nodes that were unreachable. Blocks. */
+    void notifyUncomparedNodes() {
+        if (!isWritablePrimary() || !context.store().getGroupVersion().isAtLeast(GroupVersion.V3)) {
+            return;
         }
+        CheckState state = CheckState.readState(context.store());
+        Set<String> nodes =
+                context.listMembers(member -> state.isUncompared(member.id().name()));
+        service.callNodes(nodes, new Notification(context.store().getAppliedIndex()), RESPONSE_TIMEOUT);
     }
 
     /** Repeats the switchover, because a quarantined source accepts it only after it has applied the choice. */
