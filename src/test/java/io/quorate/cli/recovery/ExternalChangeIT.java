@@ -78,7 +78,10 @@ class ExternalChangeIT {
         nodes.subList(0, 3).parallelStream().forEach(CLUSTER::startProcess);
 
         try {
-            assertThat(CLUSTER.runCommand("status", "--problems").stdout()).contains(REASON, "quorate group repair g1");
+            waitUntil("the status names the reason and the command", () -> {
+                String problems = CLUSTER.runCommand("status", "--problems").stdout();
+                return problems.contains(REASON) && problems.contains("quorate group repair g1");
+            });
             assertThat(CLUSTER.runCommand("failover", GROUP, "--yes").exitCode())
                     .isEqualTo(3);
             CLUSTER.runJsonCommand("group", "repair", GROUP, "--from", nodes.get(1), "--yes");

@@ -110,6 +110,7 @@ class GroupRepairIT {
     void promotesNoUncomparedNodeUntilItIsChosen() throws Exception {
         delayApply(replicas, "10m");
         startRepairWithout(replicas);
+        replicas.forEach(this::waitForComparisonRefusal);
 
         CLUSTER.getProcess(source).kill();
         delayApply(replicas, "0s");
