@@ -76,6 +76,32 @@ class RolloutIT {
     }
 
     @Test
+    void failsWaitIfAGroupHasRevertedTheChange() throws SQLException {
+        String[] startInOneGroup = {
+            "migration",
+            "start",
+            SampleTable.NARROW_QUANTITY,
+            "--database=shop",
+            "--id=undone",
+            "--groups=g2",
+            "--wait",
+            "--timeout=2m"
+        };
+        CLUSTER.runCommand(startInOneGroup).assertExitCode(0);
+        CLUSTER.runJsonCommand("migration", "revert", "undone", "--groups=g2", "--wait", "--timeout=2m");
+
+        CommandResult rollout = startRollout("undone", "--wait");
+
+        assertQuantityTypes("SMALLINT", "INT");
+        assertThat(rollout.assertExitCode(1).stderr()).contains("was reverted in groups=[g2]");
+        CLUSTER.runCommand(startInOneGroup).assertExitCode(1);
+        CLUSTER.runJsonCommand("migration", "show", "undone");
+        CLUSTER.runJsonCommand("migration", "show", "undone", "--groups=g1", "--wait");
+        CLUSTER.runJsonCommand("migration", "revert", "undone", "--wait", "--timeout=2m");
+        assertQuantityTypes("INT", "INT");
+    }
+
+    @Test
     void completesPostponedGroupsSeparately() throws SQLException {
         startRollout("postponed", "--max-concurrent-groups=1", "--postpone-cut-over", "--wait")
                 .assertExitCode(0);

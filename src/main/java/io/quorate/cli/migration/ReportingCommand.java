@@ -23,7 +23,7 @@ abstract class ReportingCommand extends ClusterCommand {
     @Option(
             names = "--wait",
             description =
-                    "Show progress until the migration ends, or until a postponed one is ready. Exits with 1 if it rolls back, and 4 after --timeout.")
+                    "Show progress until the migration ends, or until a postponed one is ready. Exits with 1 if it rolls back or was reverted, and 4 after --timeout.")
     private boolean wait;
 
     final MigrationClient createMigrationClient() {
@@ -55,6 +55,21 @@ abstract class ReportingCommand extends ClusterCommand {
                     "quorate: --timeout expired and migration %s continues; run 'quorate migration show %1$s --wait'"
                             .formatted(report.id()));
             setFailure(Kind.OUTCOME_UNKNOWN);
+        } else if (wait) {
+            failIfReverted(report);
+        }
+    }
+
+    /** A reverted migration keeps the state completed, although its group no longer has the change. */
+    private void failIfReverted(MigrationReport report) {
+        List<String> revertedGroups = report.groups().stream()
+                .filter(group -> group.revertState() == GroupMigration.RevertState.COMPLETED)
+                .map(GroupMigration::group)
+                .toList();
+        if (!revertedGroups.isEmpty()) {
+            printDiagnostic("quorate: migration %s was reverted in groups=%s; to apply it there, start it with a new id"
+                    .formatted(report.id(), revertedGroups));
+            setFailure(Kind.FAILED);
         }
     }
 
