@@ -101,6 +101,7 @@ class RestoredRolloutIT {
         ClusterFixture.waitUntil(
                 "status lists the pause", () -> readProblems().contains("rollout narrow: paused after a restore"));
 
+        assertThat(readProblems()).doesNotContain("run: quorate migration resume");
         assertThat(readGroup("narrow", 1).get("state").asString()).isEqualTo("running");
         CLUSTER.runCommand("migration", "cancel", "narrow", "--wait", "--timeout=2m")
                 .assertExitCode(1);

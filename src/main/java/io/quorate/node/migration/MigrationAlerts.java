@@ -23,9 +23,11 @@ record MigrationAlerts(
         builds.findBlockedCutOver().map(MigrationAlerts::describeBlockedCutOver).ifPresent(alerts::add);
         for (Migration migration : migrations.get().listUnfinished()) {
             if (migration.controls().paused() && isPrimary.getAsBoolean()) {
-                alerts.add(new Alert(
-                        "migration %s: paused".formatted(migration.getId()),
-                        "quorate migration resume %s --groups %s".formatted(migration.getId(), group)));
+                // A restore may have caused the pause, which a script that runs every problem's command must not end.
+                alerts.add(createAlert(
+                        migration,
+                        "paused; to continue it, run 'quorate migration resume %s --groups %s'"
+                                .formatted(migration.getId(), group)));
             }
             if (migration.stage() instanceof Stage.Running running) {
                 builds.listReports().stream()
