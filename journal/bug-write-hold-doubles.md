@@ -16,3 +16,6 @@ each write by that time without a migration too. One measurement for each attemp
 
 **Test.** `WriteHoldTest.staysShortAfterRepeatedExpiries` was the expected failure. Further tests there cover a stall, constant latency and a step-down; its first test
 follows the new signature of `runWithWritesHeld`.
+
+A model that reviewed the promises found that a second attempt could now exceed the former 1 s if commits took over 250 ms. The limit is therefore also at most twice
+the previous one. A group whose commits take over 1 s needs further attempts, as it did before. `WriteHoldTest.atMostDoublesAfterEachExpiry` failed without that.

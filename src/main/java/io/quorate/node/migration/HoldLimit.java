@@ -1,14 +1,16 @@
 package io.quorate.node.migration;
 
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /**
  * Limits how long one migration holds writes before it appends an entry. Expiries do not raise the limit. Only a
- * latency that the writes already have without a hold does, so that a group with slow commits still cuts over.
- * Thread-safe.
+ * latency that the writes already have without a hold does, so that a group with slow commits still cuts over. It at most
+ * doubles from one attempt to the next. Thread-safe.
  */
 final class HoldLimit {
     private static final Duration BASE_LIMIT = Duration.ofMillis(500);
@@ -39,7 +41,8 @@ final class HoldLimit {
         CompletableFuture<Boolean> result = startWait(latency.thenApply(_ -> true), MEASUREMENT_TIMEOUT);
         return result.thenApply(isMeasured -> {
             if (isMeasured) {
-                limit = BASE_LIMIT.plus(latency.join().multipliedBy(LATENCY_FACTOR));
+                limit = Collections.min(List.of(
+                        limit.multipliedBy(2), BASE_LIMIT.plus(latency.join().multipliedBy(LATENCY_FACTOR))));
             }
             return isMeasured;
         });

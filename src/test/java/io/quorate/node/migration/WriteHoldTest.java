@@ -78,6 +78,18 @@ class WriteHoldTest {
     }
 
     @Test
+    void atMostDoublesAfterEachExpiry() {
+        HoldLimit limit = createExpiredLimit();
+        assertThat(limit.prepareHold(() -> completeAfterMillis(600)).join()).isTrue();
+        CompletableFuture<Boolean> commit = new CompletableFuture<>();
+
+        CompletableFuture<Boolean> readiness = limit.limitWait(commit);
+        commit.completeOnTimeout(true, 1600, TimeUnit.MILLISECONDS);
+
+        assertThat(readiness.join()).isFalse();
+    }
+
+    @Test
     void doesNotBeginAfterAStepDownDuringTheMeasurement() {
         HoldLimit limit = createExpiredLimit();
         CompletableFuture<Boolean> mayHold = limit.prepareHold(CompletableFuture::new);
