@@ -9,7 +9,9 @@
 **Fix.** `CREATE TABLE`, `RENAME TABLE`, migrations and reverts also check the layouts that running migrations build. Failing at the cut-over was rejected, because it would discard
 a long build. A migration checks only the names that it introduces, so a duplicate that already exists blocks no other change.
 
-**Lead, not reproduced.** A migration that starts from the queue or by a command reserves its names once its entry is applied, a commit's time after they were checked.
+**Concurrent starts.** A migration that starts from the queue or by a command reserved its names a commit's time after they were checked, and four concurrent commands gave one name
+to four tables. A start that introduces a name is now planned and committed under the schema lock, as a SQL statement is. Other starts take no lock.
+`AlterStatementIT.givesACheckNameToOnlyOneOfSeveralConcurrentMigrations` failed without that, in both ways of starting.
 
 **Test.** `AlterStatementIT.reservesTheCheckNamesOfARunningMigration` failed without the fix.
 

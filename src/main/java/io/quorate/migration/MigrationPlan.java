@@ -98,6 +98,11 @@ public record MigrationPlan(
         return target.indexes().stream().anyMatch(new TableChange(source, target)::containsRowNumber);
     }
 
+    /** Returns whether the start reserves names, which must then be checked and committed under the schema lock. */
+    public boolean reservesCheckNames() {
+        return !new TableChange(source, target).listChecksWithNewNames().isEmpty();
+    }
+
     public List<IndexDefinition> listBuiltIndexes() {
         return target.indexes().stream()
                 .filter(index ->

@@ -83,6 +83,16 @@ public record TableChange(TableDefinition source, TableDefinition target) {
                                 && source.findColumnById(column.id()).isEmpty());
     }
 
+    /** Returns the target's constraints whose names the table did not have in the target's database. */
+    public List<CheckConstraint> listChecksWithNewNames() {
+        List<String> keptNames = source.database().equals(target.database())
+                ? source.checks().stream().map(CheckConstraint::name).toList()
+                : List.of();
+        return target.checks().stream()
+                .filter(check -> !keptNames.contains(check.name()))
+                .toList();
+    }
+
     /** Returns whether the ids of a new hidden key would hold the values of a dropped column. */
     public boolean hidesDroppedKeyColumn() {
         return RowIdColumn.isIn(target)

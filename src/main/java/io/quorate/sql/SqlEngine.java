@@ -2,6 +2,7 @@ package io.quorate.sql;
 
 import io.quorate.schema.TableDefinition;
 import io.quorate.sql.session.EngineServices;
+import io.quorate.sql.transaction.FairMutex;
 import io.quorate.sql.transaction.RowNumbering;
 import io.quorate.store.Store;
 import java.time.Duration;
@@ -57,6 +58,14 @@ public final class SqlEngine implements AutoCloseable {
     /** Holds the commits of large transactions in all tables. Each of them can occupy apply for seconds. */
     public TableHold holdLargeCommits() {
         return services.getTransactions().holdLargeCommits();
+    }
+
+    /** Runs {@code action} on a virtual thread, and holds the {@link SchemaLock} until its result completes. */
+    public <T extends @Nullable Object> CompletableFuture<T> runWithSchemaLock(Supplier<CompletableFuture<T>> action) {
+        CompletableFuture<FairMutex.Permit> permit =
+                services.getTransactions().getGate().getSchemaMutex().requestPermit();
+        return permit.thenComposeAsync(_ -> action.get(), Thread::startVirtualThread)
+                .whenComplete((_, _) -> permit.join().close());
     }
 
     /** Starts {@code switchover} once the open transactions have ended, or shortly after {@code timeout}. */

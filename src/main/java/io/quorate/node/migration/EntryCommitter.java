@@ -42,6 +42,11 @@ final class EntryCommitter {
         return engine.get().awaitCommits(tableId);
     }
 
+    /** See {@link SqlEngine#runWithSchemaLock}. */
+    CompletableFuture<@Nullable Void> runWithSchemaLock(Supplier<CompletableFuture<@Nullable Void>> action) {
+        return engine.get().runWithSchemaLock(action);
+    }
+
     /** Like {@link #runCutOver} for an {@code action} that no open transaction survives, and that may reset the table's counter. */
     CompletableFuture<@Nullable Void> runWithWritesHeld(long tableId, HeldAction action) {
         return runWhenDrained(() -> engine.get().holdWrites(tableId), true, action);

@@ -179,7 +179,7 @@ final class MigrationDriver {
             MigrationPlan plan = services.planner().planStart(migration.spec(), Instant.now());
             return plan.usesRowNumbers() && numbering == null
                     ? startNumbering(migration, plan)
-                    : commitEntry(new MigrationEntry.Start(migration.getId(), plan));
+                    : commitStart(migration, plan);
         } catch (SqlException e) {
             if (GroupVersion.isVersionRefusal(e)) {
                 // An earlier release may have accepted the migration, which must survive the rolling upgrade.
@@ -191,6 +191,18 @@ final class MigrationDriver {
             LOG.error("cannot plan migration {}", migration.getId(), e);
             return rollBack(migration, ErrorCode.INTERNAL_ERROR, "cannot plan the migration: " + e);
         }
+    }
+
+    /** If a name was taken meanwhile, the repeated plan fails this step, and the next step rolls the migration back. */
+    private CompletableFuture<?> commitStart(Migration migration, MigrationPlan plan) {
+        MigrationEntry entry = new MigrationEntry.Start(migration.getId(), plan);
+        if (!plan.reservesCheckNames()) {
+            return commitEntry(entry);
+        }
+        return services.committer().runWithSchemaLock(() -> {
+            services.planner().planChange(migration.spec(), Instant.now());
+            return commitEntry(entry);
+        });
     }
 
     private static CompletableFuture<?> delayStart() {

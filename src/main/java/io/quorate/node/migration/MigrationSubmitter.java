@@ -33,21 +33,47 @@ final class MigrationSubmitter {
 
     /**
      * Completes once the submission is applied. A migration that need not queue is planned first, on the calling
-     * thread, so that an invalid change throws {@code SqlException} and leaves no record.
+     * thread, so that an invalid change throws {@code SqlException} and leaves no record. The caller holds the schema
+     * lock, unless the change adds no constraint name.
      */
     CompletableFuture<@Nullable Void> submitMigration(long epoch, MigrationSpec spec, Controls controls) {
-        return submitMigration(epoch, spec, controls, UnaryOperator.identity());
+        Instant now = waitForSpace(spec);
+        return commitSubmission(epoch, spec, controls, UnaryOperator.identity(), now, planUnlessQueued(spec, now));
     }
 
-    /** {@code fence} wraps the entry; see {@link RolloutFences#runFenced}. */
+    /** For a caller without the schema lock. {@code fence} wraps the entry; see {@link RolloutFences#runFenced}. */
     CompletableFuture<@Nullable Void> submitMigration(
             long epoch, MigrationSpec spec, Controls controls, UnaryOperator<MigrationEntry> fence) {
+        Instant now = waitForSpace(spec);
+        MigrationPlan plan = planUnlessQueued(spec, now);
+        return plan != null && plan.reservesCheckNames()
+                ? committer.runWithSchemaLock(
+                        () -> commitSubmission(epoch, spec, controls, fence, now, planUnlessQueued(spec, now)))
+                : commitSubmission(epoch, spec, controls, fence, now, plan);
+    }
+
+    /** Returns the time at which the wait ended. */
+    private Instant waitForSpace(MigrationSpec spec) {
         planner.checkDatabase(spec.database(), spec);
         Deadline.after(SPACE_TIMEOUT)
                 .waitUntil(() -> isTableMigrating(spec) || !planner.isAwaitingSpace(spec), SPACE_POLL_INTERVAL);
-        Instant now = Instant.now();
-        boolean mustQueue = isTableMigrating(spec);
-        MigrationPlan plan = mustQueue ? null : planner.planStart(spec, now);
+        return Instant.now();
+    }
+
+    /** A concurrent copy of the request may have completed the change, which a second plan would refuse. */
+    private @Nullable MigrationPlan planUnlessQueued(MigrationSpec spec, Instant now) {
+        return isTableMigrating(spec) || migrations.get().findById(spec.id()).isPresent()
+                ? null
+                : planner.planStart(spec, now);
+    }
+
+    private CompletableFuture<@Nullable Void> commitSubmission(
+            long epoch,
+            MigrationSpec spec,
+            Controls controls,
+            UnaryOperator<MigrationEntry> fence,
+            Instant now,
+            @Nullable MigrationPlan plan) {
         // Without a plan the migration stays queued until its driver starts it.
         MigrationEntry.Submit entry =
                 new MigrationEntry.Submit(spec, controls, now, plan == null || plan.usesRowNumbers() ? null : plan);

@@ -3,6 +3,7 @@ package io.quorate.sql.ddl;
 import io.quorate.schema.CheckConstraint;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
+import io.quorate.schema.TableChange;
 import io.quorate.schema.TableDefinition;
 import java.util.Collection;
 import java.util.List;
@@ -36,14 +37,7 @@ public final class CheckNames {
     /** Like {@link #checkAvailable}, for the names that a change from {@code source} to {@code target} introduces. */
     public static void checkNewNames(
             TableDefinition source, TableDefinition target, Collection<TableDefinition> tables) {
-        List<String> keptNames = source.database().equals(target.database())
-                ? source.checks().stream().map(CheckConstraint::name).toList()
-                : List.of();
-        checkAvailable(
-                target.withChecks(target.checks().stream()
-                        .filter(check -> !keptNames.contains(check.name()))
-                        .toList()),
-                tables);
+        checkAvailable(target.withChecks(new TableChange(source, target).listChecksWithNewNames()), tables);
     }
 
     /** Returns the highest number in a derived name among {@code checks}, or 0. */

@@ -18,15 +18,19 @@ public final class FairMutex {
 
     public Permit acquirePermit(ExecutionControl control) {
         control.requireWorker();
-        CompletableFuture<@Nullable Void> release = new CompletableFuture<>();
-        CompletableFuture<@Nullable Void> previousRelease = lastRelease.getAndSet(release);
+        CompletableFuture<Permit> permit = requestPermit();
         try {
-            control.awaitResult(previousRelease);
+            return control.awaitResult(permit);
         } catch (RuntimeException e) {
             // Asynchronous, so that a long queue of killed statements does not complete recursively.
-            var _ = previousRelease.thenRunAsync(() -> release.complete(null));
+            var _ = permit.thenAcceptAsync(Permit::close);
             throw e;
         }
-        return () -> release.complete(null);
+    }
+
+    /** Does not block. The caller must close the permit once it is granted. */
+    public CompletableFuture<Permit> requestPermit() {
+        CompletableFuture<@Nullable Void> release = new CompletableFuture<>();
+        return lastRelease.getAndSet(release).thenApply(_ -> () -> release.complete(null));
     }
 }

@@ -9,6 +9,7 @@ import static io.quorate.testing.SqlAssertions.queryLong;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.quorate.cluster.Parallel;
 import io.quorate.cluster.RouterConfig;
 import io.quorate.cluster.admin.migration.GroupMigration.State;
 import io.quorate.cluster.admin.migration.MigrationApi;
@@ -24,6 +25,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -220,6 +222,55 @@ class AlterStatementIT {
                     "bug-control-characters-in-values",
                     () -> assertThat(errorCode).isEqualTo(1292));
         }
+    }
+
+    @Test
+    void givesACheckNameToOnlyOneOfSeveralConcurrentMigrations() throws Exception {
+        MigratingTable database = new MigratingTable(CLUSTER);
+        List<String> tables = List.of("t1", "t2", "t3", "t4");
+        for (String table : tables) {
+            database.executeSql("CREATE TABLE " + table + " (id INT PRIMARY KEY)");
+        }
+        String query =
+                "SELECT CONSTRAINT_NAME FROM information_schema.TABLE_CONSTRAINTS WHERE TABLE_SCHEMA = DATABASE() AND CONSTRAINT_TYPE = 'CHECK'";
+        try (Connection connection = database.connectToPrimary()) {
+            runForEach(
+                    tables,
+                    "start",
+                    "ALTER TABLE %s ADD CONSTRAINT started CHECK (id > 0)",
+                    "--database=" + database.getId(),
+                    "--wait");
+            for (String table : tables) {
+                CLUSTER.runJsonCommand(
+                        "migration",
+                        "start",
+                        "ALTER TABLE " + table + " ADD c INT",
+                        "--database=" + database.getId(),
+                        "--id=head-" + table,
+                        POSTPONE);
+                CLUSTER.runJsonCommand(
+                        "migration",
+                        "start",
+                        "ALTER TABLE " + table + " ADD CONSTRAINT queued CHECK (id > 0)",
+                        "--database=" + database.getId(),
+                        "--id=queued-" + table);
+            }
+            runForEach(tables, "cancel", "head-%s");
+            runForEach(tables, "show", "queued-%s", "--wait");
+
+            assertThat(queryColumn(connection, query)).containsExactlyInAnyOrder("started", "queued");
+        }
+    }
+
+    /** Runs one migration command for each table concurrently, with the table's name in place of {@code %s}. */
+    private static void runForEach(List<String> tables, String... arguments) {
+        Parallel.runAll(
+                tables,
+                tables.size(),
+                table -> CLUSTER.runCommand(Stream.concat(
+                                Stream.of("migration"),
+                                Stream.of(arguments).map(argument -> argument.replace("%s", table)))
+                        .toArray(String[]::new)));
     }
 
     @Test
