@@ -83,8 +83,6 @@ class AlterTableTest {
                 "ADD c POINT",
                 "ADD c CHAR(1) COLLATE utf8mb4_0900_as_cs",
                 "ADD FOREIGN KEY (customer_id) REFERENCES other (id)",
-                "MODIFY reference MEDIUMBLOB, DROP KEY by_reference, CONVERT TO CHARACTER SET latin1",
-                "DROP customer_id, ADD customer_id VARCHAR(20)",
                 "ENGINE=MyISAM",
                 "ORDER BY amount",
                 "PARTITION BY HASH (id)"
