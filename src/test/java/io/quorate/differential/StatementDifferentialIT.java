@@ -93,7 +93,7 @@ class StatementDifferentialIT {
 
     /** The scripts have DDL as applications and frameworks write it, so error 1235 is not accepted. */
     @ParameterizedTest
-    @ValueSource(strings = {"expressions", "keyless", "museum", "orders", "orm", "shop"})
+    @ValueSource(strings = {"combinations", "expressions", "keyless", "museum", "orders", "orm", "shop"})
     void evolvesApplicationSchemaAsMysql(String name) throws IOException, SQLException {
         try (Connection quorate = CLUSTER.connectToPrimary("g1");
                 Connection mysql = MYSQL.openConnection()) {

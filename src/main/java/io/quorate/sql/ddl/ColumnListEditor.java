@@ -3,6 +3,7 @@ package io.quorate.sql.ddl;
 import io.quorate.schema.Collation;
 import io.quorate.schema.Column;
 import io.quorate.schema.ColumnDefault;
+import io.quorate.schema.ColumnType;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.TableDefinition;
@@ -10,7 +11,9 @@ import io.quorate.schema.TypeKind;
 import io.quorate.schema.value.ValueFormat;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,14 +24,15 @@ import org.jspecify.annotations.Nullable;
 final class ColumnListEditor {
     private final TableDefinition source;
     private final TableClauses clauses;
-    private final Collation tableCollation;
+    private final Collation columnCollation;
     private final ZoneId zone;
     private final List<Column> columns;
+    private final Map<Integer, TypeSpecification> declaredTypesById = new HashMap<>();
 
     ColumnListEditor(TableDefinition source, TableClauses clauses, Collation tableCollation, ZoneId zone) {
         this.source = source;
         this.clauses = clauses;
-        this.tableCollation = tableCollation;
+        columnCollation = clauses.findConversionCollation().orElse(tableCollation);
         this.zone = zone;
         columns = new ArrayList<>(source.declaredColumns());
         columns.replaceAll(this::roundFloatDefault);
@@ -62,8 +66,8 @@ final class ColumnListEditor {
                     "You can't delete all columns with ALTER TABLE; use DROP TABLE instead");
         }
         if (clauses.contains(TableClause.ConvertColumns.class)) {
-            columns.forEach(this::checkConvertible);
-            columns.replaceAll(column -> column.type().hasCollation() ? convertColumn(column) : column);
+            columns.replaceAll(column ->
+                    column.type().hasCollation() || column.type().kind().isString() ? convertColumn(column) : column);
         }
         return columns;
     }
@@ -85,7 +89,7 @@ final class ColumnListEditor {
 
     private Column editColumn(Column column, TableClause.ColumnEdit edit) {
         return switch (edit) {
-            case TableClause.ChangeColumn change -> change.column().buildColumn(column.id(), tableCollation, zone);
+            case TableClause.ChangeColumn change -> buildColumn(change.column(), column.id());
             case TableClause.RenameColumn rename -> column.withName(rename.newName());
             case TableClause.AlterDefault alter -> {
                 DefaultClause clause = alter.defaultValue();
@@ -111,7 +115,7 @@ final class ColumnListEditor {
         int nextColumnId = source.nextColumnId();
         for (TableClause.ColumnClause clause : clauses.listAll(TableClause.ColumnClause.class)) {
             if (!(clause instanceof TableClause.ChangeColumn change)) {
-                insertColumn(clause.column().buildColumn(nextColumnId++, tableCollation, zone), clause.position());
+                insertColumn(buildColumn(clause.column(), nextColumnId++), clause.position());
                 TableValidator.checkColumnCount(columns.size());
             } else if (change.position() != null) {
                 int id = source.columns()
@@ -132,29 +136,51 @@ final class ColumnListEditor {
         }
     }
 
-    /** Under CONVERT TO, MySQL sizes a TEXT or BLOB column by its old type unless the new one is the largest. */
-    private void checkConvertible(Column column) {
-        TypeKind kind = column.type().kind();
-        boolean isResized =
-                kind.isString() && kind.isLargeObject() && kind != TypeKind.LONGTEXT && kind != TypeKind.LONGBLOB;
-        if (isResized
-                && source.findColumnById(column.id())
-                        .filter(old -> !old.type().equals(column.type()))
-                        .isPresent()) {
-            throw SqlException.unsupported(
-                    "CONVERT TO together with a change of a column to " + kind + "; use two statements");
+    private Column buildColumn(ColumnSpecification specification, int id) {
+        declaredTypesById.put(id, specification.type());
+        return specification.buildColumn(id, columnCollation, zone);
+    }
+
+    /** Under CONVERT TO, MySQL sizes a changed TEXT or BLOB column by its old type, unless it has a length or the largest type. */
+    private ColumnType convertType(Column column) {
+        ColumnType type = column.type();
+        Collation collation = type.hasCollation() ? columnCollation : Collation.BINARY;
+        TypeSpecification declared = declaredTypesById.get(column.id());
+        if (declared == null || !type.kind().isLargeObject()) {
+            return type.hasCollation() ? TypeSpecification.convertType(column, collation) : type;
         }
+        boolean keepsSize = declared.length() != TypeSpecification.OMITTED
+                || type.kind() == TypeKind.LONGTEXT
+                || type.kind() == TypeKind.LONGBLOB;
+        return source.findColumnById(column.id())
+                .filter(_ -> !keepsSize)
+                .map(old -> new TypeSpecification(
+                        declared.kind(), getInheritedLength(old.type()), TypeSpecification.OMITTED, false, List.of()))
+                .orElse(declared)
+                .resolveType(column.name(), collation);
+    }
+
+    /** MySQL divides even a length that is already in characters by the character size. Omitted types fit a TINYTEXT. */
+    private static long getInheritedLength(ColumnType type) {
+        int characterSize =
+                type.hasCollation() ? type.collation().getCharacterSet().getMaxBytesPerCharacter() : 1;
+        if (type.kind().isLargeObject()) {
+            return type.getMaxByteLength() / characterSize;
+        }
+        if (type.kind() == TypeKind.DECIMAL) {
+            return type.length() + (type.scale() > 0 ? 1L : 0L) + (type.unsigned() ? 0 : 1);
+        }
+        long length = type.kind().isEnumOrSet()
+                ? type.getMaxLabelLength()
+                : type.kind().isString() ? type.length() : 0;
+        return length / characterSize;
     }
 
     private Column convertColumn(Column column) {
-        // A TEXT type grows to keep its capacity unless this statement adds the column.
-        boolean keepsKind = column.type().kind().isLargeObject()
-                && tableCollation != Collation.BINARY
-                && column.id() >= source.nextColumnId();
-        Column converted = column.withType(
-                keepsKind
-                        ? column.type().withCollation(tableCollation)
-                        : TypeSpecification.convertType(column, tableCollation));
+        Column converted = column.withType(convertType(column));
+        if (!column.type().hasCollation() && converted.equals(column)) {
+            return column;
+        }
         return switch (column.defaultValue()) {
             case ColumnDefault.Constant(Object value) ->
                 converted.withDefault(new DefaultClause.Literal(value).resolveDefault(converted, zone));

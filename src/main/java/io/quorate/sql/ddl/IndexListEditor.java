@@ -117,24 +117,28 @@ final class IndexListEditor {
 
     private IndexPart resolvePart(TableClause.KeyColumn keyColumn) {
         Column column = getKeyColumn(keyColumn.name());
+        if (column.type().kind() == TypeKind.BIT && keyColumn.prefixLength() != 0) {
+            throw SqlException.unsupported("a key length for a BIT column");
+        }
+        return createCheckedPart(column, keyColumn.prefixLength(), keyColumn.descending());
+    }
+
+    private static IndexPart createCheckedPart(Column column, int prefixLength, boolean descending) {
         TypeKind kind = column.type().kind();
         int maxPrefixLength = kind.isLargeObject()
                 ? Integer.MAX_VALUE
                 : kind.isString() ? column.type().length() : 0;
-        if (kind == TypeKind.BIT && keyColumn.prefixLength() != 0) {
-            throw SqlException.unsupported("a key length for a BIT column");
-        }
         // MySQL accepts the storage size of any other type as its whole length.
-        if (keyColumn.prefixLength() > maxPrefixLength
+        if (prefixLength > maxPrefixLength
                 && (kind.isString()
                         || kind.isEnumOrSet()
-                        || keyColumn.prefixLength() != TableValidator.getValueSize(column.type()))) {
+                        || prefixLength != TableValidator.getValueSize(column.type()))) {
             throw new SqlException(
                     ErrorCode.INVALID_PREFIX_KEY,
                     "Incorrect prefix key; column '%s' isn't a string, or is shorter than the prefix length %d"
-                            .formatted(column.name(), keyColumn.prefixLength()));
+                            .formatted(column.name(), prefixLength));
         }
-        IndexPart part = createPart(column, keyColumn.prefixLength(), keyColumn.descending());
+        IndexPart part = createPart(column, prefixLength, descending);
         TableValidator.checkIndexable(column, part);
         return part;
     }
@@ -166,24 +170,27 @@ final class IndexListEditor {
                     .filter(column -> column.id() == oldColumn.id())
                     .findFirst()
                     .or(() -> findColumn(oldColumn.name()).filter(column -> column.id() >= source.nextColumnId()))
-                    .ifPresent(column -> parts.add(createPart(
-                            column,
-                            part.isPrefix() ? part.prefixLength() : inheritPrefixLength(oldColumn, column),
-                            part.descending())));
+                    .ifPresent(column -> parts.add(inheritPart(part, oldColumn, column)));
         }
         return index.withParts(parts);
     }
 
-    /** Returns 0 unless MySQL takes the storage size of the wholly indexed {@code oldColumn} for a prefix length. */
-    private static int inheritPrefixLength(Column oldColumn, Column column) {
-        ColumnType oldType = oldColumn.type();
-        if (oldColumn.id() != column.id() && !oldType.equals(column.type())) {
-            throw SqlException.unsupported(
-                    "dropping the indexed column '%s' and adding it with another type; drop its indexes too"
-                            .formatted(column.name()));
-        }
+    /** MySQL treats the length of the old part as a declared prefix length of a column that is added again. */
+    private static IndexPart inheritPart(IndexPart part, Column oldColumn, Column column) {
+        boolean isRedeclared =
+                oldColumn.id() != column.id() && !oldColumn.type().equals(column.type());
+        int length = part.isPrefix() ? part.prefixLength() : inheritPrefixLength(oldColumn.type(), isRedeclared);
+        return isRedeclared
+                ? createCheckedPart(column, length, part.descending())
+                : createPart(column, length, part.descending());
+    }
+
+    /** Returns 0 unless MySQL takes the storage size of the wholly indexed {@code oldType} for a prefix length. */
+    private static int inheritPrefixLength(ColumnType oldType, boolean isRedeclared) {
         if (!oldType.kind().isEnumOrSet()) {
-            return 0;
+            return !isRedeclared
+                    ? 0
+                    : oldType.kind().isString() ? oldType.length() : (int) TableValidator.getValueSize(oldType);
         }
         long size = TableValidator.getValueSize(oldType);
         long characterSize = oldType.collation().getCharacterSet().getMaxBytesPerCharacter();

@@ -61,8 +61,8 @@ public sealed interface TableClause {
 
     record SetCollation(CollationClause collation) implements TableClause {}
 
-    /** Gives every text column the table's new collation. */
-    record ConvertColumns() implements TableClause {}
+    /** Gives every text column {@code collation}. */
+    record ConvertColumns(CollationClause collation) implements TableClause {}
 
     record SetEngine(String name) implements TableClause {}
 

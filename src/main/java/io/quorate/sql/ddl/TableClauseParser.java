@@ -1,5 +1,6 @@
 package io.quorate.sql.ddl;
 
+import io.quorate.schema.CharacterSet;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.SqlException;
@@ -143,11 +144,14 @@ final class TableClauseParser {
             throw cursor.createSyntaxError(cursor.peekToken(0));
         }
         cursor.refuseAny("DEFAULT as a character set", "DEFAULT");
-        clauses.add(new TableClause.ConvertColumns());
-        clauses.add(new TableClause.SetCollation(new CollationClause(
-                CollationNames.readCharacterSet(cursor),
-                cursor.acceptKeywords("COLLATE") ? CollationNames.readCollation(cursor) : null,
-                false)));
+        CharacterSet characterSet = CollationNames.readCharacterSet(cursor);
+        CollationClause collation = new CollationClause(
+                characterSet,
+                cursor.acceptKeywords("COLLATE")
+                        ? CollationNames.readCollation(cursor)
+                        : characterSet.getDefaultCollation(),
+                false);
+        clauses.add(new TableClause.ConvertColumns(collation));
     }
 
     /** Reads what follows the table name in CREATE INDEX. */

@@ -2,11 +2,9 @@ package io.quorate.sql.ddl;
 
 import io.quorate.schema.Collation;
 import io.quorate.schema.IndexDefinition;
-import io.quorate.schema.SqlException;
 import io.quorate.sql.stored.ExpressionOwner;
 import java.time.ZoneId;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 
 /** The clauses of one statement, in order. */
@@ -33,19 +31,26 @@ public record TableClauses(List<TableClause> clauses) {
     }
 
     Collation resolveCollation(Collation inherited) {
-        if (contains(TableClause.ConvertColumns.class)
-                && listAll(TableClause.SetCollation.class).stream()
-                                .map(clause -> clause.collation().collation())
-                                .filter(Objects::nonNull)
-                                .distinct()
-                                .count()
-                        > 1) {
-            throw SqlException.unsupported("CONVERT TO together with another collation for the table");
+        CollationClause merged = CollationClause.NONE;
+        for (TableClause clause : clauses) {
+            if (clause instanceof TableClause.SetCollation(CollationClause option)) {
+                merged = merged.mergeWith(option);
+            } else if (clause instanceof TableClause.ConvertColumns(CollationClause conversion)) {
+                // A conversion replaces an earlier collation, but not its character set.
+                conversion.resolveCollation(inherited);
+                merged = merged.equals(CollationClause.NONE)
+                        ? conversion
+                        : CollationClause.of(merged.resolveCollation(inherited).getCharacterSet())
+                                .mergeWith(conversion);
+            }
         }
-        return listAll(TableClause.SetCollation.class).stream()
-                .map(TableClause.SetCollation::collation)
-                .reduce(CollationClause.NONE, CollationClause::mergeWith)
-                .resolveCollation(inherited);
+        return merged.resolveCollation(inherited);
+    }
+
+    /** Returns the collation that CONVERT TO gives the columns. A later option can give the table another. */
+    Optional<Collation> findConversionCollation() {
+        return findLast(TableClause.ConvertColumns.class)
+                .map(clause -> clause.collation().resolveCollation(Collation.DEFAULT));
     }
 
     TableName resolveName(TableName inherited) {
