@@ -28,6 +28,11 @@ public interface DdlService {
     /** Returns whether the statement with {@code tag} has started a migration or attached to one. It does not block. */
     boolean hasMigration(CommitTag tag);
 
+    /** Returns whether the table may have a queued or running migration. It does not block. */
+    default boolean mayBeMigrating(long tableId) {
+        return true;
+    }
+
     /** Returns the layouts that the running migrations build, whose constraint names are reserved. */
     List<TableDefinition> listMigrationTargets();
 

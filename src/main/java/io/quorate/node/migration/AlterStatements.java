@@ -120,6 +120,10 @@ final class AlterStatements {
         return migrations.get().findByStatementId(createId(tag)).isPresent();
     }
 
+    boolean isMigrating(long tableId) {
+        return migrations.get().findQueueHead(tableId).isPresent();
+    }
+
     /** Implements {@link DdlService#listMigrationTargets}. */
     List<TableDefinition> listMigrationTargets() {
         return migrations.get().listTargets();

@@ -45,6 +45,11 @@ final class ReplicatedDdlService implements DdlService {
     }
 
     @Override
+    public boolean mayBeMigrating(long tableId) {
+        return alterStatements.isMigrating(tableId);
+    }
+
+    @Override
     public RowSet listMigrations() {
         return MigrationRows.createRowSet(describer.describeAll());
     }

@@ -58,7 +58,7 @@ public final class EngineServices {
         namedLocks = new NamedLocks(new LockGrantLog(store, commitService), workers);
         ddl = new DdlExecutor(store, ddlService);
         metadata = new MetadataService(store, ddlService);
-        transactions = new TransactionManager(store, commitService, memoryPool);
+        transactions = new TransactionManager(store, commitService, memoryPool, ddlService::mayBeMigrating);
     }
 
     public boolean isMemoryUsageHigh() {

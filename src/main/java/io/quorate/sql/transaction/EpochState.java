@@ -4,6 +4,7 @@ import io.quorate.store.Store;
 import java.util.List;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 
 /** The in-memory state of a primary. A step-down discards it, and with it every lock and pending image. */
@@ -14,10 +15,11 @@ record EpochState(
         List<RangeLockTable> rangeLockPartitions,
         UniqueKeyFilters filters,
         ConcurrentMap<Long, AutoIncrementCounter> counters,
-        RowIdGenerator rowIds) {
+        RowIdGenerator rowIds,
+        LongPredicate mayBeMigrating) {
     private static final int RANGE_LOCK_PARTITION_COUNT = 256;
 
-    static EpochState create(long epoch, Store store) {
+    static EpochState create(long epoch, Store store, LongPredicate mayBeMigrating) {
         LockTable locks = new LockTable();
         return new EpochState(
                 epoch,
@@ -28,7 +30,8 @@ record EpochState(
                         .toList(),
                 new UniqueKeyFilters(store, locks),
                 new ConcurrentHashMap<>(),
-                new RowIdGenerator());
+                new RowIdGenerator(),
+                mayBeMigrating);
     }
 
     RangeLockTable getRangeLocks(TableLayout table) {

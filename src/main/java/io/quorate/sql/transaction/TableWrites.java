@@ -280,11 +280,14 @@ public final class TableWrites {
         return transaction.getGate().mayCommit(writer) && table.isCurrent(store.getCatalog());
     }
 
-    /** A row keeps its number, and gets one at its first write after the table has gained the column. */
+    /**
+     * A row keeps its number, and gets one at its first write during a migration. After a rollback it gets none, because a
+     * retry first drains the table's writers and then scans every row.
+     */
     private @Nullable Object[] appendRowNumber(@Nullable LockedRow previous, @Nullable Object[] values) {
         Object number = previous == null ? null : table.readRowNumber(previous.getImage());
         @Nullable Object[] numbered = Arrays.copyOf(values, values.length + 1);
-        numbered[values.length] = number != null
+        numbered[values.length] = number != null || !epochState.mayBeMigrating().test(writer.tableId)
                 ? number
                 : Numbers.fromUnsigned(getAutoIncrementCounter().reserveValue());
         return numbered;

@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The state that the transactions of one node share. Thread-safe. */
@@ -17,6 +18,7 @@ public final class TransactionManager {
     final Store store;
     final CommitService commitService;
     final TransactionMemory memory;
+    private final LongPredicate mayBeMigrating;
     final Semaphore largeCommitPermit = new Semaphore(1, true);
     final WaitForGraph waits = new WaitForGraph();
     private final WriteGate gate = new WriteGate(waits, this::checkPrimary);
@@ -24,10 +26,17 @@ public final class TransactionManager {
     private volatile EpochState state;
 
     public TransactionManager(Store store, CommitService commitService, Semaphore memoryPool) {
+        this(store, commitService, memoryPool, _ -> true);
+    }
+
+    /** {@code mayBeMigrating} is {@link io.quorate.sql.DdlService#mayBeMigrating}. */
+    public TransactionManager(
+            Store store, CommitService commitService, Semaphore memoryPool, LongPredicate mayBeMigrating) {
+        this.mayBeMigrating = mayBeMigrating;
         this.store = store;
         this.commitService = commitService;
         memory = new TransactionMemory(memoryPool);
-        state = EpochState.create(CommitService.NO_EPOCH, store);
+        state = EpochState.create(CommitService.NO_EPOCH, store, mayBeMigrating);
     }
 
     /** Returns a future that completes once new read views show every write that this node has acknowledged. */
@@ -125,7 +134,7 @@ public final class TransactionManager {
             synchronized (this) {
                 if (state.epoch() < epoch) {
                     handleStepDown();
-                    state = EpochState.create(epoch, store);
+                    state = EpochState.create(epoch, store, mayBeMigrating);
                 }
             }
         }

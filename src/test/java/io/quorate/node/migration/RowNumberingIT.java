@@ -150,6 +150,24 @@ class RowNumberingIT {
     }
 
     @Test
+    void usesNoNumberBetweenARollbackAndItsRetry() throws SQLException {
+        MigratingTable table = new MigratingTable(CLUSTER);
+        table.startMigration(CHANGE, "--postpone-cut-over");
+        table.waitForState(State.READY);
+        table.runControl("cancel").assertExitCode(0);
+        table.executeSql(
+                "INSERT INTO items (id, code, price, channel, zip) VALUES (5000, 'x', 1, 'web', '1'), (%d, 'y', 1, 'web', '1')"
+                        .formatted(MigratingTable.ROW_COUNT + 1),
+                "DELETE FROM items WHERE id = 5000");
+
+        table.runControl("retry").assertExitCode(0);
+        table.runControl("complete", "--wait").assertExitCode(0);
+
+        assertThat(queryPrimary(table, "SELECT COUNT(*) FROM items WHERE number = id"))
+                .containsExactly(List.of(Integer.toString(MigratingTable.ROW_COUNT + 1)));
+    }
+
+    @Test
     void numbersRowsAgainAfterAnotherMigrationHasFailed() throws SQLException {
         MigratingTable table = new MigratingTable(CLUSTER);
         try (Connection connection = table.connectToPrimary()) {
