@@ -475,6 +475,22 @@ class StoredMigrationsTest implements ApplyExecutor {
         assertThat(migration.wasPostponed()).isEqualTo(expectedPostponement);
     }
 
+    @ParameterizedTest
+    @CsvSource({"PAUSE, true", "COMPLETE, false"})
+    void retriesWithTheLastRateLimitAndPostponement(Controls.Action action, boolean expectedPostponement) {
+        fixture.applyPayload(GroupVersion.V3.encodeEntry());
+        applyEntry(new Submit(createSpec("m1"), new Controls(false, 10, true), TIME, null));
+        applyEntry(new MigrationEntry.Control("m1", Controls.Action.THROTTLE, 20));
+        applyEntry(new MigrationEntry.Control("m1", action, 0));
+        applyEntry(createRollback("m1", 1));
+
+        applyEntry(new MigrationEntry.Retry("m1", 1, TIME));
+
+        Migration retried = stored.getMigrations().findById("m1").orElseThrow();
+        assertThat(retried.attempt()).isEqualTo(2);
+        assertThat(retried.controls()).isEqualTo(new Controls(false, 20, expectedPostponement));
+    }
+
     private void submitReadyRewrite() {
         submitRewrite("m1", Controls.DEFAULT);
         runTasksUntil(
