@@ -13,3 +13,5 @@
 A MySQL 8.4.2 server that was started without character set options also widened `TEXT` in a conversion from `utf8mb4` to itself. After a restart with the tests' options it did not, and Quorate does not.
 
 **Test.** The script `combinations.sql` of `StatementDifferentialIT.evolvesApplicationSchemaAsMysql` failed without the fix.
+A single comparison of 2,031 statements on real servers had five differences:
+the unsupported type `LONG` twice, and a `latin1` `ENUM` in place of a one-byte column three times, for which a rule was then added.

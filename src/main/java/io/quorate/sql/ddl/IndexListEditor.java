@@ -180,7 +180,11 @@ final class IndexListEditor {
         boolean isRedeclared =
                 oldColumn.id() != column.id() && !oldColumn.type().equals(column.type());
         int length = part.isPrefix() ? part.prefixLength() : inheritPrefixLength(oldColumn.type(), isRedeclared);
-        return isRedeclared
+        ColumnType type = column.type();
+        boolean coversLabel = type.kind().isEnumOrSet()
+                && (long) length * type.collation().getCharacterSet().getMaxBytesPerCharacter()
+                        == TableValidator.getValueSize(type);
+        return isRedeclared && !coversLabel
                 ? createCheckedPart(column, length, part.descending())
                 : createPart(column, length, part.descending());
     }
