@@ -33,4 +33,13 @@ Seen, without a control:
 - After a recovery from the only upgraded node, `node add` of 6b45cd6 nodes fails until they are upgraded.
 
 From the code only: a slow name lookup of a dead non-member may block a router's event loop; a recovery by 6b45cd6 ranks below an earlier one by 0.2.0; a node can be promoted while
-`SuccessorMonitor` delays its SQL listener; a `retry` after an early `complete` is not postponed; a rollout that one group has completed and reverted may exit with 0.
+`SuccessorMonitor` delays its SQL listener.
+
+## Leads about migration controls
+
+| Lead | Result |
+|---|---|
+| A rollout that one group has completed and reverted exits with 0 | [Fixed](bug-wait-succeeds-for-reverted-migration.md). |
+| `status` advises `resume` after a restore | [Fixed](bug-status-advises-resume-after-restore.md). |
+| A `retry` after an early `complete` is not postponed | True, and no bug. A retry keeps the last acknowledged settings, of `complete` as of `throttle`. Postponing it again would let `retry --wait` after a failed `complete --wait` exit with 0 on the old layout. `StoredMigrationsTest.retriesWithTheLastRateLimitAndPostponement` tests both orders. |
+| A queued `CHECK` or `AUTO_INCREMENT` change of 0.1.0 waits for the upgrade | [Intended](bug-upgrade-from-version-1-rolls-back-migration.md): 0.1.0 cannot apply it, and a group that upgrades from there goes straight to version 3. `MigrationStartTest` covers the wait; it was not run on real processes. |
