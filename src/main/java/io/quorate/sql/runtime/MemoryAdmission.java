@@ -2,7 +2,9 @@ package io.quorate.sql.runtime;
 
 import static java.util.Objects.requireNonNull;
 
+import java.time.Duration;
 import java.util.HashSet;
+import java.util.IntSummaryStatistics;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -23,6 +25,9 @@ public final class MemoryAdmission {
 
     /** Statements of up to this size bypass the queue, and have a quarter of the shared chunks to themselves. */
     private static final int SMALL_STATEMENT_CHUNKS = (512 << 10) / MemoryAccount.CHUNK_BYTES;
+
+    /** Every waiter polls, and one pass serves them all. */
+    private static final Duration MIN_POLL_INTERVAL = Duration.ofMillis(100);
 
     /** The chunks of one statement. Its fields are written under the monitor of the admission. */
     static final class Claim {
@@ -47,6 +52,9 @@ public final class MemoryAdmission {
         }
     }
 
+    /** The chunk counts of the holders, of those that wait for no lock, and whether one of the latter is running. */
+    private record HolderSummary(IntSummaryStatistics all, IntSummaryStatistics unblocked, boolean isReleaseExpected) {}
+
     private final Semaphore pool;
     private final int sharedChunkCount;
     private final long maxStatementBytes;
@@ -54,6 +62,10 @@ public final class MemoryAdmission {
     private final Set<Claim> waiters = new LinkedHashSet<>();
     private int totalChunkCount;
     private long releaseCount;
+    private volatile long lastPollNanos = System.nanoTime();
+
+    /** Shared by the waiters of one pass, which would otherwise take quadratic time. Null between calls. */
+    private @Nullable HolderSummary holderSummary;
 
     /** {@code pool} must be unused. Transactions and user variables take chunks from it without admission. */
     public MemoryAdmission(Semaphore pool) {
@@ -79,7 +91,9 @@ public final class MemoryAdmission {
     /** Raises {@code claim} to {@code chunkCount} and returns true, unless it would have to wait. */
     synchronized boolean tryGrow(Claim claim, int chunkCount) {
         claim.requestedChunkCount = chunkCount;
-        return isSafe(claim, !waiters.isEmpty()) && takeChunks(claim);
+        boolean safe = isSafe(claim, !waiters.isEmpty());
+        holderSummary = null;
+        return safe && takeChunks(claim);
     }
 
     /** Returns a future of whether {@code claim} has been raised to {@code chunkCount}, or never can be. */
@@ -108,10 +122,20 @@ public final class MemoryAdmission {
         decideRequests();
     }
 
+    /** Decides the requests that a lock wait or the end of a transaction has allowed. */
+    void pollRequests() {
+        long nowNanos = System.nanoTime();
+        if (nowNanos - lastPollNanos >= MIN_POLL_INTERVAL.toNanos()) {
+            lastPollNanos = nowNanos;
+            decideRequests();
+        }
+    }
+
     /** Serves the statements that others may be waiting for, and then the new ones in the order of their arrival. */
-    synchronized void decideRequests() {
+    private synchronized void decideRequests() {
         if (!waiters.isEmpty()) {
             decideRequests(false, decideRequests(true, false));
+            holderSummary = null;
         }
     }
 
@@ -123,10 +147,11 @@ public final class MemoryAdmission {
             if (claim.mayBlockOthers() == mayBlockOthers) {
                 boolean safe = isSafe(claim, queued);
                 boolean granted = safe && takeChunks(claim);
-                if (granted || (safe && !isReleaseExpected())) {
+                if (granted || (safe && !summarizeHolders().isReleaseExpected())) {
                     iterator.remove();
                     requireNonNull(claim.decision).complete(granted);
                     claim.decision = null;
+                    holderSummary = null;
                 } else {
                     queued = true;
                 }
@@ -144,15 +169,12 @@ public final class MemoryAdmission {
         if (totalChunkCount - claim.chunkCount <= limit) {
             return true;
         }
-        int otherChunkCount = 0;
-        int largestChunkCount = 0;
-        for (Claim other : holders) {
-            // A statement that waits for a lock of this one releases nothing until this one has finished.
-            if (!other.equals(claim) && !(claim.mayBlockOthers() && other.isWaitingForLock())) {
-                otherChunkCount += other.chunkCount;
-                largestChunkCount = Math.max(largestChunkCount, other.chunkCount);
-            }
-        }
+        // A statement that waits for a lock of this one releases nothing until this one has finished.
+        IntSummaryStatistics counts = claim.mayBlockOthers()
+                ? summarizeHolders().unblocked()
+                : summarizeHolders().all();
+        long otherChunkCount = counts.getSum() - claim.chunkCount;
+        int largestChunkCount = counts.getMax();
         return claim.chunkCount >= largestChunkCount
                 || otherChunkCount + Math.min(0, claim.requestedChunkCount - largestChunkCount) <= limit;
     }
@@ -168,7 +190,20 @@ public final class MemoryAdmission {
         return true;
     }
 
-    private boolean isReleaseExpected() {
-        return holders.stream().anyMatch(holder -> holder.decision == null && !holder.isWaitingForLock());
+    private HolderSummary summarizeHolders() {
+        if (holderSummary == null) {
+            IntSummaryStatistics all = new IntSummaryStatistics();
+            IntSummaryStatistics unblocked = new IntSummaryStatistics();
+            boolean isReleaseExpected = false;
+            for (Claim holder : holders) {
+                all.accept(holder.chunkCount);
+                if (!holder.isWaitingForLock()) {
+                    unblocked.accept(holder.chunkCount);
+                    isReleaseExpected |= holder.decision == null;
+                }
+            }
+            holderSummary = new HolderSummary(all, unblocked, isReleaseExpected);
+        }
+        return holderSummary;
     }
 }

@@ -185,7 +185,7 @@ public final class StatementMemory {
         long releaseCount = -1;
         while (releaseCount != admission.getReleaseCount()) {
             releaseCount = admission.getReleaseCount();
-            if (control.pollCompletion(decision, STALL_TIMEOUT, POLL_INTERVAL, admission::decideRequests)) {
+            if (control.pollCompletion(decision, STALL_TIMEOUT, POLL_INTERVAL, admission::pollRequests)) {
                 return decision.join();
             }
         }

@@ -2,11 +2,15 @@ package io.quorate.sql.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The pool has 400 chunks, of which one statement may use 300, and all other large ones together 75. */
@@ -37,6 +41,26 @@ class MemoryAdmissionTest {
         pool.acquireUninterruptibly(350);
 
         assertThat(admission.requestGrowth(createClaim(), 100)).isCompletedWithValue(false);
+    }
+
+    /** A pass over all holders for each waiter would take 10^10 steps here. */
+    @Test
+    void decidesInLinearTime() {
+        int holderCount = 4_000;
+        MemoryAdmission crowded = new MemoryAdmission(new Semaphore(4 * holderCount));
+        assertThat(crowded.tryGrow(createClaim(), 2 * holderCount)).isTrue();
+        List<MemoryAdmission.Claim> claims = Stream.generate(MemoryAdmissionTest::createClaim)
+                .limit(holderCount)
+                .toList();
+        assertThat(claims).allMatch(claim -> crowded.tryGrow(claim, 1));
+        ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+        long startNanos = threads.getCurrentThreadCpuTime();
+
+        for (MemoryAdmission.Claim claim : claims) {
+            assertThat(crowded.requestGrowth(claim, 2)).isNotDone();
+            assertThat(Duration.ofNanos(threads.getCurrentThreadCpuTime() - startNanos))
+                    .isLessThan(Duration.ofSeconds(20));
+        }
     }
 
     @Test
