@@ -68,7 +68,11 @@ final class ImportRun {
         keylessTables.copyTables();
         scope.startLoop("apply", ChangeApplier.INTERVAL, new ChangeApplier(context, store, lag)::applyTransactions);
         SourceConnection lagConnection = openConnection();
-        scope.startLoop("lag", LagMonitor.INTERVAL, () -> lag.measureLag(lagConnection, writer.getPosition()));
+        UnloggedGtidMonitor unloggedGtids = new UnloggedGtidMonitor(lagConnection, writer.getPosition());
+        scope.startLoop("lag", LagMonitor.INTERVAL, () -> {
+            lag.measureLag(lagConnection, writer.getPosition());
+            unloggedGtids.checkSource();
+        });
 
         if (enterState(State.COPYING)) {
             new TableScanner(context, connection, this::copyChunk).scanTables();

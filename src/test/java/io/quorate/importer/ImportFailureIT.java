@@ -370,6 +370,35 @@ class ImportFailureIT {
     }
 
     @Test
+    void stopsAtTransactionsThatWereNeverLogged() throws Exception {
+        startAndFollow();
+        String gtids = "aaaaaaaa-aaaa-aaaa-aaaa-aaaaaaaaaaaa:1-5";
+
+        executeOn(SOURCE, "SET GLOBAL gtid_purged = '+" + gtids + "'");
+
+        assertThat(app.waitForError()).contains("gtids=" + gtids);
+    }
+
+    @Test
+    void readsLogFilesWithAndWithoutChecksums() throws Exception {
+        startAndFollow();
+        try {
+            executeWhileDisconnected(
+                    "INSERT INTO app.keyless VALUES (71)",
+                    "SET GLOBAL binlog_checksum = NONE",
+                    "INSERT INTO app.keyless VALUES (72)");
+
+            ClusterFixture.waitUntil("both rows are imported", () -> {
+                try (Connection target = CLUSTER.connectToNode(CLUSTER.waitForPrimary("g1"))) {
+                    return queryColumn(target, "SELECT * FROM app.keyless").containsAll(List.of("71", "72"));
+                }
+            });
+        } finally {
+            executeOn(SOURCE, "SET GLOBAL binlog_checksum = CRC32");
+        }
+    }
+
+    @Test
     void followsFailoverOfSource() throws Exception {
         try (Connection source = SOURCE.openConnection()) {
             executeOn(

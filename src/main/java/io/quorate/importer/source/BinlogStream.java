@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.github.shyiko.mysql.binlog.BinaryLogClient;
 import com.github.shyiko.mysql.binlog.network.SSLMode;
 import com.github.shyiko.mysql.binlog.network.ServerException;
+import com.github.shyiko.mysql.binlog.network.protocol.command.QueryCommand;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -115,7 +116,16 @@ public final class BinlogStream implements AutoCloseable {
 
     private BinaryLogClient createClient(String gtids) {
         BinaryLogClient client =
-                new BinaryLogClient(source.address().host(), source.address().port(), source.user(), source.password());
+                new BinaryLogClient(
+                        source.address().host(), source.address().port(), source.user(), source.password()) {
+                    /** The library announces no checksum support while the source writes none, although older files may have them. */
+                    @Override
+                    protected void setupConnection() throws IOException {
+                        channel.write(new QueryCommand("SET @master_binlog_checksum = 'NONE'"));
+                        checkError(channel.read());
+                        super.setupConnection();
+                    }
+                };
         // The source closes an earlier connection with the same id, which could be that of a replica.
         client.setServerId(ThreadLocalRandom.current().nextLong(1L << 30, 1L << 31));
         client.setGtidSet(gtids);

@@ -133,11 +133,15 @@ public final class SourceConnection implements AutoCloseable {
 
     /** Stops the import unless the binary log still has every transaction that is not in {@code gtids}. */
     public void requireBinlogAfter(String gtids) {
-        String purged = subtractGtids(queryValue("SELECT @@GLOBAL.gtid_purged"), gtids);
+        String purged = readPurgedGtidsExcept(gtids);
         if (!purged.isEmpty()) {
             throw new ImportException(
                     "the source %s has purged binary logs that the import needs: gtids=%s".formatted(source, purged));
         }
+    }
+
+    public String readPurgedGtidsExcept(String gtids) {
+        return subtractGtids(queryValue("SELECT @@GLOBAL.gtid_purged"), gtids);
     }
 
     String subtractGtids(String minuend, String subtrahend) {
