@@ -2,12 +2,20 @@ package io.quorate.sql.ddl;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.quorate.schema.ByteWriter;
 import io.quorate.schema.Collation;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.TableDefinition;
+import io.quorate.schema.codec.RowCodec;
+import io.quorate.schema.codec.RowConverter;
+import io.quorate.schema.value.Binary;
+import io.quorate.schema.value.EnumValue;
+import io.quorate.schema.value.Text;
+import io.quorate.testing.ExpectedFailure;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
@@ -102,6 +110,27 @@ class AlterTableTest {
 
         assertThat(target.findIndex("tags").orElseThrow().parts().getFirst().prefixLength())
                 .isEqualTo(expectedPrefixLength);
+    }
+
+    @Test
+    void convertsABinaryStringToANonAsciiLabel() {
+        TableDefinition source = ((CreateTable)
+                        DdlParser.parseStatement("CREATE TABLE t (id INT PRIMARY KEY, b BLOB)", "shop"))
+                .buildDefinition(Collation.DEFAULT, ZoneOffset.UTC);
+        TableDefinition target = DdlParser.parseAlterTable("ALTER TABLE t MODIFY b ENUM('x', 'é')", "shop")
+                .planChange(source, NOW, ZoneOffset.UTC)
+                .target();
+        byte[] row = new RowCodec(source)
+                .encodeRow(new Object[] {1L, new Binary(Text.of("é").bytes())});
+        RowConverter converter = new RowConverter(source, target, ZoneOffset.UTC);
+        ByteWriter converted = new ByteWriter();
+
+        ExpectedFailure.assertStillFails("bug-revert-of-binary-labels", () -> {
+            assertThatCode(() -> converter.convertRow(row, 0, row.length, converted))
+                    .doesNotThrowAnyException();
+            assertThat(((EnumValue) new RowCodec(target).decodeRow(converted.toByteArray())[1]).index())
+                    .isEqualTo(2);
+        });
     }
 
     private static TableDefinition planTarget(String actions) {
