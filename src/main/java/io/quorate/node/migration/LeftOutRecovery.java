@@ -2,6 +2,8 @@ package io.quorate.node.migration;
 
 import io.quorate.migration.LocalBuilds;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.OptionalLong;
 
 /**
@@ -24,6 +26,22 @@ final class LeftOutRecovery {
     /** When apply blocked at the first of a series of cut-overs, each committed before the previous one was applied. */
     private long backlogSinceNanos;
 
+    private OptionalLong snapshotStartNanos = OptionalLong.empty();
+    private Duration lastSnapshotTime = Duration.ZERO;
+
+    /**
+     * Call it before {@link #chooseSnapshotIndex}, and regularly. A pending snapshot restarts the series of cut-overs,
+     * which would otherwise raise the required index above that snapshot's before it is installed.
+     */
+    void recordSnapshotState(boolean isPending, long nowNanos) {
+        if (isPending || snapshotStartNanos.isPresent()) {
+            long startNanos = snapshotStartNanos.orElse(nowNanos);
+            snapshotStartNanos = isPending ? OptionalLong.of(startNanos) : OptionalLong.empty();
+            lastSnapshotTime = Duration.ofNanos(nowNanos - startNanos);
+            backlogSinceNanos = nowNanos;
+        }
+    }
+
     /** Returns the least index of a snapshot, if copying {@code storeBytes} would catch up sooner than building. */
     OptionalLong chooseSnapshotIndex(
             LocalBuilds.BlockedCutOver blocked, long commitIndex, long storeBytes, long nowNanos) {
@@ -34,10 +52,12 @@ final class LeftOutRecovery {
             backlogSinceNanos = blockedIndex > lastCommitIndex ? nowNanos : backlogSinceNanos;
         }
         lastCommitIndex = commitIndex;
-        Duration transferTime = Duration.ofSeconds(storeBytes / SNAPSHOT_BYTES_PER_SECOND);
-        // The number of further cut-overs is unknown, so the builds get as much time as a snapshot would take.
+        Duration transferTime =
+                Collections.max(List.of(lastSnapshotTime, Duration.ofSeconds(storeBytes / SNAPSHOT_BYTES_PER_SECOND)));
+        // The number of further cut-overs is unknown, so the builds get as much time as a snapshot would take,
+        // and as the replay of the cut-overs during the last one needs.
         if (blockedSinceNanos - backlogSinceNanos
-                > MIN_BACKLOG_TIME.plus(transferTime).toNanos()) {
+                > MIN_BACKLOG_TIME.plus(transferTime).plus(lastSnapshotTime).toNanos()) {
             return OptionalLong.of(commitIndexAtBlock);
         }
         Duration buildTime = blocked.report().remainingTime();

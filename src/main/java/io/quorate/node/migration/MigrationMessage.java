@@ -44,6 +44,14 @@ sealed interface MigrationMessage {
         Optional<BuildReport> findBuild(long buildId) {
             return builds.stream().filter(build -> build.buildId() == buildId).findAny();
         }
+
+        /** Returns whether this node has a build, other than a failed one, that has ended on {@code primary}. */
+        boolean isCatchingUpWith(Report primary) {
+            return builds.stream()
+                    .anyMatch(build -> !build.isFailed()
+                            && build.buildId() <= primary.appliedIndex()
+                            && primary.findBuild(build.buildId()).isEmpty());
+        }
     }
 
     long epoch();

@@ -175,6 +175,7 @@ public final class MigrationService implements AutoCloseable {
         waiters.failEndedEpochs(group.commitService()::getWritableEpoch);
         phaseLog.logEndedPhases(builds.listReports());
         local.diskSpace().adaptBuilds(builds);
+        leftOutRecovery.recordSnapshotState(group.replica().isSnapshotPending(), System.nanoTime());
         builds.findBlockedCutOver().ifPresent(this::requestSnapshotIfFaster);
         return migrations.listUnfinished().isEmpty() && !local.store().hasStagedWrites() && !dryRunner.isScanning()
                 ? ReportExchange.IDLE_INTERVAL

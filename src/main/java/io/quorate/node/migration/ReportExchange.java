@@ -212,13 +212,15 @@ final class ReportExchange {
     }
 
     List<VoterState> listVoterStates(long buildId) {
+        ReceivedReport own = reports.get(replica.getNodeId());
         return listVoters().stream()
                 .map(voter -> findReport(voter)
                         .map(report -> new VoterState(
                                 voter.id().name(),
                                 report.findBuild(buildId).orElse(null),
                                 report.confirmedRound(),
-                                report.applyLag()))
+                                report.applyLag(),
+                                own != null && report.isCatchingUpWith(own.report())))
                         .orElseGet(() -> new VoterState(voter.id().name(), null, 0, Duration.ZERO)))
                 .toList();
     }

@@ -7,6 +7,7 @@ import io.quorate.migration.LocalBuilds;
 import io.quorate.migration.shadow.ShadowProgress;
 import java.time.Duration;
 import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -39,6 +40,22 @@ class LeftOutRecoveryTest {
         assertThat(recovery.chooseSnapshotIndex(
                         createBlockedCutOver(20, buildTime), 100, storeBytes, buildTime.toNanos()))
                 .isEqualTo(expectedSnapshot ? OptionalLong.of(100) : OptionalLong.empty());
+    }
+
+    @Test
+    void requestsNoFurtherSnapshotDuringATransferOrTheReplayOfItsCutOvers() {
+        int transferSeconds = 3600;
+        int second = 0;
+        OptionalLong snapshotIndex = OptionalLong.empty();
+
+        for (; snapshotIndex.isEmpty() && second < 4 * transferSeconds; second++) {
+            long nowNanos = Duration.ofSeconds(second).toNanos();
+            recovery.recordSnapshotState(second < transferSeconds, nowNanos);
+            snapshotIndex = recovery.chooseSnapshotIndex(
+                    createBlockedCutOver(1 + second, Duration.ofSeconds(1)), 100 + second, 0, nowNanos);
+        }
+
+        assertThat(second).isBetween(3 * transferSeconds, 3 * transferSeconds + 10);
     }
 
     private static LocalBuilds.BlockedCutOver createBlockedCutOver(long logIndex, Duration remainingTime) {
