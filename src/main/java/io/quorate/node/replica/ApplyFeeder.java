@@ -3,6 +3,7 @@ package io.quorate.node.replica;
 import io.quorate.log.EntryLists;
 import io.quorate.replication.LogEntry;
 import io.quorate.replication.LogStorage;
+import io.quorate.replication.Readiness;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -65,9 +66,9 @@ final class ApplyFeeder {
         return queuedIndex < commitIndex;
     }
 
-    /** Returns whether committed entries wait because the apply queue is full. */
-    boolean isQueueOverflowing() {
-        return hasUnqueuedEntries() && apply.getQueuedBytes() >= MAX_QUEUED_BYTES;
+    /** Returns {@code readiness}, unless committed entries wait because the apply queue is full. */
+    Readiness limitReadiness(Readiness readiness) {
+        return hasUnqueuedEntries() && apply.getQueuedBytes() >= MAX_QUEUED_BYTES ? Readiness.DEPRIORITIZED : readiness;
     }
 
     void advanceCommitIndex(long index) {

@@ -288,10 +288,7 @@ public final class ReplicationDriver implements AutoCloseable {
         if (participation == Participation.REPLICA_ONLY || applyLoop.isBlocked() || tableRepair.isApplyPaused()) {
             return Readiness.DELAYED;
         }
-        if (feeder.isQueueOverflowing()) {
-            return Readiness.DEPRIORITIZED;
-        }
-        return isWarmingUp.getAsBoolean() ? Readiness.WARMING_UP : Readiness.READY;
+        return feeder.limitReadiness(isWarmingUp.getAsBoolean() ? Readiness.WARMING_UP : Readiness.READY);
     }
 
     /** Ends the replication thread, which closes every peer connection, and the log's threads. */

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.quorate.migration.pacing.Pacer;
 import io.quorate.replication.EntryKind;
 import io.quorate.replication.LogEntry;
+import io.quorate.replication.Readiness;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import io.quorate.store.GroupVersion;
@@ -104,6 +105,27 @@ class ApplyLoopTest {
         applyLoop.setDelayNanos(0);
         waitUntil("the entries are applied", () -> store.getAppliedIndex() == 10);
         assertThat(feeder.measureApplyLag()).isZero();
+    }
+
+    @Test
+    void lowersReadinessAsSoonAsFewLargeEntriesOverflowTheQueue() {
+        ApplyFeeder largeEntryFeeder = new ApplyFeeder(
+                (index, _) -> List.of(new LogEntry(1, index, EntryKind.EPOCH_START, new byte[1 << 20])),
+                applyLoop,
+                replies,
+                System::nanoTime);
+        applyLoop.setDelayNanos(Duration.ofHours(1).toNanos());
+
+        largeEntryFeeder.advanceCommitIndex(4);
+        largeEntryFeeder.queueEntries(0);
+        assertThat(largeEntryFeeder.limitReadiness(Readiness.READY)).isEqualTo(Readiness.READY);
+
+        largeEntryFeeder.advanceCommitIndex(5);
+        largeEntryFeeder.queueEntries(0);
+        assertThat(largeEntryFeeder.limitReadiness(Readiness.READY)).isEqualTo(Readiness.DEPRIORITIZED);
+
+        applyLoop.setDelayNanos(0);
+        waitUntil("the queue has space", () -> largeEntryFeeder.limitReadiness(Readiness.READY) == Readiness.READY);
     }
 
     @Test

@@ -30,6 +30,7 @@ final class Machine {
     long syncCount;
     long clockOffsetMillis;
     boolean applyPaused;
+    boolean applyQueueOverflowing;
     boolean warmingUp;
 
     /** Null while the node is down. */

@@ -117,7 +117,8 @@ final class NodeProcess implements ReplicationListener, SimulatedPipeline.Host {
         }
         migrationDriver.poll();
         Readiness codeReadiness = machine.warmingUp ? Readiness.WARMING_UP : Readiness.READY;
-        Readiness applyReadiness = store.isBlocked() ? Readiness.DELAYED : codeReadiness;
+        Readiness queueReadiness = machine.applyQueueOverflowing ? Readiness.DEPRIORITIZED : codeReadiness;
+        Readiness applyReadiness = store.isBlocked() ? Readiness.DELAYED : queueReadiness;
         protocol.setReadiness(machine.getDiskFault() == Machine.DiskFault.FULL ? Readiness.UNABLE : applyReadiness);
         long delayMicros = 1000L * protocol.poll(scheduler.getNowMillis() + machine.clockOffsetMillis);
         applier.scheduleApply();

@@ -5,6 +5,7 @@ import static io.quorate.replication.OperationResult.Outcome.REFUSED;
 import static io.quorate.replication.OperationResult.Outcome.UNNECESSARY;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorate.replication.MembershipChange;
 import io.quorate.replication.OperationResult;
 import io.quorate.replication.ReplicationProtocol;
 import io.quorate.replication.Role;
@@ -140,6 +141,31 @@ class PromotionScenarioTest extends GroupScenario {
         waitForCatchUp(n2);
         group.scheduler.runFor(100);
         assertThat(switchOver(n1, n2).outcome()).isEqualTo(COMPLETED);
+    }
+
+    @Test
+    void acceptsSwitchoverToLaggingReplicaIfOnlyANonVoterIsCurrent() {
+        Machine n6 = group.addMachine();
+        group.runOperation(
+                n1,
+                (protocol, callback) ->
+                        protocol.changeMembership(new MembershipChange.AddNonVoter(n6.id, ""), callback));
+        delayApplyForSeconds(n2, n3, n4, n5);
+        waitForCatchUp(n6);
+
+        assertThat(switchOver(n1, n2).outcome()).isEqualTo(COMPLETED);
+    }
+
+    @Test
+    void prefersAnotherReplicaToOneWhoseLargeBacklogHasNoAgeYet() {
+        n2.applyPaused = true;
+        n2.applyQueueOverflowing = true;
+        commitWrites(5);
+        waitForCatchUp(n3, n4, n5);
+
+        n1.crash();
+
+        assertThat(waitForCandidate()).isNotEqualTo(n2);
     }
 
     private void delayApplyForSeconds(Machine... machines) {
