@@ -12,6 +12,7 @@ import io.quorate.store.PreparedSnapshot;
 import io.quorate.store.Store;
 import io.quorate.store.StoreException;
 import io.quorate.store.catalog.Catalog;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -174,6 +175,11 @@ public final class ApplyLoop implements ApplyExecutor, ApplyQueue, AutoCloseable
     @Override
     public long getAppliedIndex() {
         return store.getAppliedIndex();
+    }
+
+    /** Returns the processor time of the apply thread, or -1 unless it is running. */
+    long measureProcessorNanos() {
+        return ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId());
     }
 
     long getPartCount() {

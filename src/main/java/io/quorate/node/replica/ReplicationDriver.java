@@ -62,6 +62,7 @@ public final class ReplicationDriver implements AutoCloseable {
     private final Store store;
     private final ApplyLoop applyLoop;
     private final LogRetention retention;
+    private final ReplayTimeLimit replayTimeLimit;
     private final ReplicationExecutor executor;
     private final ReplicaState state;
     private final DurableLog log;
@@ -113,6 +114,7 @@ public final class ReplicationDriver implements AutoCloseable {
                 dependencies.logFiles(),
                 dependencies.store(),
                 index -> executor.execute(() -> protocol.trimLog(index)));
+        replayTimeLimit = new ReplayTimeLimit(store, applyLoop::measureProcessorNanos);
     }
 
     /**
@@ -213,6 +215,9 @@ public final class ReplicationDriver implements AutoCloseable {
             });
         }
         retention.enforceLimits();
+        if (!store.isApplyStopped()) {
+            replayTimeLimit.flushIfDue();
+        }
     }
 
     private int pollProtocol() {
