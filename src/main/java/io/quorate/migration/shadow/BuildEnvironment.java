@@ -28,6 +28,10 @@ record BuildEnvironment(
         return layout.plan();
     }
 
+    BuildEnvironment withApplyExecutor(ApplyExecutor executor) {
+        return new BuildEnvironment(store, executor, layout, limits, throttle, changeListener);
+    }
+
     /** Submits {@code task}, which is skipped if the build is cancelled before it starts. */
     <T> CompletableFuture<T> submitToApplyThread(Function<Batch, T> task) {
         CompletableFuture<T> result = new CompletableFuture<>();

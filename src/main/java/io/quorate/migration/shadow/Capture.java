@@ -7,17 +7,20 @@ import io.quorate.schema.TableDefinition;
 import io.quorate.store.Applier;
 import io.quorate.store.Batch;
 import io.quorate.store.CaptureHook;
+import io.quorate.store.GroupVersion;
 import io.quorate.store.Keyspace;
 import io.quorate.store.PendingCheck;
 import io.quorate.store.ReadView;
 import io.quorate.store.Store;
 import io.quorate.store.bulk.BulkReader;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +36,8 @@ final class Capture implements CaptureHook {
     /** Bounds the checks that a confirmation of readiness makes. It covers the bulk writes between two steps. */
     static final int MAX_READY_BACKLOG = 16 * MAX_CHECKS_PER_STEP;
 
+    private static final long DEFERRED_STEP_NANOS = Duration.ofMillis(10).toNanos();
+
     private final BuildEnvironment environment;
     private final ShadowKeyspaces keyspaces;
     private final Applier applier;
@@ -43,6 +48,11 @@ final class Capture implements CaptureHook {
     private final OverwriteDetector overwriteDetector;
     private final String stateKey;
     private final EvaluationBudget evaluationBudget;
+
+    /** The changes beyond the budget of their entry, and all later ones until the queue is empty. */
+    private final StoredQueue<DeferredChange> deferredChanges;
+
+    private final Consumer<Capture> deferralListener;
     private final RowEntries oldEntries;
     private final RowEntries newEntries;
     private final Map<Keyspace, BulkReader> readers = new HashMap<>();
@@ -57,11 +67,19 @@ final class Capture implements CaptureHook {
     private volatile @Nullable RuntimeException failure;
     private long changeCount;
 
+    /** True while changes are deferred below group version 3, where an earlier release could resume the build without them. */
+    private boolean isStateWithheld;
+
     /** False while the ingested files can be ahead of the applied index. */
     private boolean isCurrent;
 
-    /** Starts recording. The batch must hold no row changes. */
-    Capture(BuildEnvironment environment, ShadowKeyspaces keyspaces, BuildState state) {
+    /** Starts recording. The batch must hold no row changes. {@code deferralListener} must schedule {@link #recordDeferredChanges}. */
+    Capture(
+            BuildEnvironment environment,
+            ShadowKeyspaces keyspaces,
+            BuildState state,
+            Consumer<Capture> deferralListener) {
+        this.deferralListener = deferralListener;
         this.environment = environment;
         this.keyspaces = keyspaces;
         this.state = state;
@@ -85,7 +103,17 @@ final class Capture implements CaptureHook {
                 .distinct()
                 .forEach(keyspace ->
                         readers.put(keyspace, new BulkReader(store, keyspace, verifier.createTracker(keyspace))));
+        try (ReadView view = store.openLatestView()) {
+            deferredChanges = new StoredQueue<>(
+                    view,
+                    keyspaces.conflicts(),
+                    DeferredChange.QUEUE_PREFIX,
+                    (_, value) -> DeferredChange.decode(value));
+        }
         applier.setCaptureHook(layout.plan().source().id(), this);
+        if (hasDeferredChanges()) {
+            deferralListener.accept(this);
+        }
     }
 
     /** Keeps a restart from resuming the build of {@code plan}. */
@@ -123,7 +151,10 @@ final class Capture implements CaptureHook {
 
     /** Returns whether the shadow table is verified, and one call can confirm that it has no conflict. Thread-safe. */
     boolean isReady() {
-        return verified && conflictCount == 0 && conflicts.getQueuedCount() <= MAX_READY_BACKLOG;
+        return verified
+                && !hasDeferredChanges()
+                && conflictCount == 0
+                && conflicts.getQueuedCount() <= MAX_READY_BACKLOG;
     }
 
     /** Returns the number of queued suspects that can be checked. Thread-safe. */
@@ -241,25 +272,71 @@ final class Capture implements CaptureHook {
             return;
         }
         try {
-            RowEntries removed = convertImage(-1, primaryKey, before, oldEntries);
-            RowEntries added = convertImage(1, primaryKey, after, newEntries);
-            if (after != null && added == null) {
-                conflicts.addSuspect(Suspect.forUnfitRow(primaryKey), batch);
+            long logIndex = applier.getCurrentIndex();
+            if (!hasDeferredChanges() && !evaluationBudget.isExhausted(logIndex)) {
+                recordChange(logIndex, primaryKey, before, after, batch);
+            } else {
+                deferChange(new DeferredChange(logIndex, primaryKey, before, after), batch);
             }
-            overwriteDetector.checkChange(state, primaryKey, removed, added);
-            recorder.recordChange(state, removed, added, batch);
-            verifier.expectChange(removed, added);
-            verifier.checkWrites();
         } catch (RuntimeException e) {
             failBuild(e, batch);
         }
+    }
+
+    private void deferChange(DeferredChange change, Batch batch) {
+        if (!isStateWithheld && !applier.getGroupVersion().isAtLeast(GroupVersion.V3)) {
+            isStateWithheld = true;
+            deleteState(environment.plan(), batch);
+        }
+        deferredChanges.addValue(change.encode(), batch);
+        deferralListener.accept(this);
+    }
+
+    /** Thread-safe. */
+    boolean hasDeferredChanges() {
+        return deferredChanges.getLength() > 0 && failure == null;
+    }
+
+    /** Records the oldest deferred changes for a bounded time. The batch must be written. */
+    void recordDeferredChanges(Batch batch) {
+        long startNanos = System.nanoTime();
+        runStep(batch, () -> {
+            try (ReadView view = environment.store().openLatestView()) {
+                do {
+                    DeferredChange change = deferredChanges.listOldest(view, 1).getFirst();
+                    recordChange(change.logIndex(), change.primaryKey(), change.before(), change.after(), batch);
+                    deferredChanges.removeBefore(deferredChanges.getHeadPosition() + 1, batch);
+                } while (hasDeferredChanges() && System.nanoTime() - startNanos < DEFERRED_STEP_NANOS);
+            }
+            if (isStateWithheld && !hasDeferredChanges()) {
+                isStateWithheld = false;
+                writeState(state, batch);
+                digests.markModified();
+            }
+        });
+        if (!hasDeferredChanges()) {
+            batch.runAfterWrite(environment.changeListener());
+        }
+    }
+
+    private void recordChange(
+            long logIndex, byte[] primaryKey, byte @Nullable [] before, byte @Nullable [] after, Batch batch) {
+        RowEntries removed = convertImage(logIndex, -1, primaryKey, before, oldEntries);
+        RowEntries added = convertImage(logIndex, 1, primaryKey, after, newEntries);
+        if (after != null && added == null) {
+            conflicts.addSuspect(Suspect.forUnfitRow(primaryKey), batch);
+        }
+        overwriteDetector.checkChange(state, primaryKey, removed, added);
+        recorder.recordChange(state, removed, added, batch);
+        verifier.expectChange(removed, added);
+        verifier.checkWrites();
     }
 
     @Override
     public void finishBatch(Batch batch) {
         overwriteDetector.finishBatch();
         runStep(batch, verifier::checkWrites);
-        if (failure != null) {
+        if (failure != null || isStateWithheld) {
             return;
         }
         // The digests come from the same row images as the recorded changes, so only the store's count shows a missed
@@ -291,7 +368,7 @@ final class Capture implements CaptureHook {
 
     /** Returns whether the shadow table is verified, and has no suspect left. */
     boolean isComplete() {
-        return verified && conflicts.isEmpty();
+        return verified && !hasDeferredChanges() && conflicts.isEmpty();
     }
 
     void addSuspects(List<Suspect> suspects, Batch batch) {
@@ -308,7 +385,7 @@ final class Capture implements CaptureHook {
 
     /** Checks suspects until at most {@code maxBacklog} remain, or one is a conflict. The batch must be written. */
     void reduceBacklog(long maxBacklog, Batch batch) {
-        while (isCurrent && failure == null && conflictCount == 0 && getBacklog() > maxBacklog) {
+        while (canCheckSuspects() && failure == null && conflictCount == 0 && getBacklog() > maxBacklog) {
             checkOldestSuspects(batch);
         }
     }
@@ -343,22 +420,26 @@ final class Capture implements CaptureHook {
 
     /** Returns the entries of {@code image} after adding them to the digests, or null if it is absent or does not fit. */
     private @Nullable RowEntries convertImage(
-            int sign, byte[] primaryKey, byte @Nullable [] image, RowEntries entries) {
+            long logIndex, int sign, byte[] primaryKey, byte @Nullable [] image, RowEntries entries) {
         if (image == null) {
             return null;
         }
-        evaluationBudget.startImage(applier.getCurrentIndex(), image.length);
+        evaluationBudget.startImage(logIndex, image.length);
         boolean fits = entries.convertRow(primaryKey, image) == null;
         evaluationBudget.finishImage();
         if (!fits) {
             return null;
         }
-        digests.recordImage(sign, primaryKey, entries, applier.getCurrentIndex());
+        digests.recordImage(sign, primaryKey, entries, logIndex);
         return entries;
     }
 
+    private boolean canCheckSuspects() {
+        return isCurrent && !hasDeferredChanges();
+    }
+
     private void runCheck(Batch batch, Runnable check) {
-        if (isCurrent) {
+        if (canCheckSuspects()) {
             runStep(batch, () -> {
                 check.run();
                 publishConflictCount(batch);

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Limits the processor time that a build's generated columns and CHECK constraints take from apply. Their own limit
- * holds for each row, and an entry can have hundreds of thousands. One entry that exceeds the budget fails the build; a
+ * holds for each row, and an entry can have hundreds of thousands. The rest of an entry that exceeds the budget is deferred; a
  * series of costly entries slows the table's writers. Methods are for the apply thread unless they say otherwise.
  */
 final class EvaluationBudget {
@@ -52,7 +52,6 @@ final class EvaluationBudget {
         startNanos = clock.getCurrentThreadCpuTime();
     }
 
-    /** Throws {@link IllegalStateException} if the entry has exceeded its limit. */
     void finishImage() {
         if (clock == null) {
             return;
@@ -63,11 +62,10 @@ final class EvaluationBudget {
             pacer.addCost(imageNanos);
             progressListener.run();
         }
-        if (usedNanos > limitNanos) {
-            throw new IllegalStateException(
-                    "the new generated columns and CHECK constraints need too much processor time for one transaction: log_index=%d, limit=%d ms; use simpler expressions or smaller transactions"
-                            .formatted(entryIndex, Duration.ofNanos(limitNanos).toMillis()));
-        }
+    }
+
+    boolean isExhausted(long index) {
+        return index == entryIndex && usedNanos > limitNanos;
     }
 
     /** See {@link WritePacer#reserveReplyDelay}. Thread-safe. */

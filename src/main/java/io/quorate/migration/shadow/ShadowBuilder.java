@@ -64,6 +64,7 @@ public final class ShadowBuilder implements AutoCloseable {
     private record Attempt(ShadowKeyspaces keyspaces, Capture capture) {}
 
     private final BuildEnvironment environment;
+    private final BuildTaskExecutor taskExecutor;
     private final Path directory;
     private final ExecutorService buildThread;
     private final CompletableFuture<Boolean> cleanup = new CompletableFuture<>();
@@ -87,7 +88,8 @@ public final class ShadowBuilder implements AutoCloseable {
     private int taskCountAtLastRun;
 
     ShadowBuilder(BuildEnvironment environment, Path directory) {
-        this.environment = environment;
+        taskExecutor = new BuildTaskExecutor(environment.applyExecutor(), environment.throttle());
+        this.environment = environment.withApplyExecutor(taskExecutor);
         this.directory = directory;
         progress = new ProgressTracker(environment);
         buildThread = Executors.newSingleThreadExecutor(Thread.ofPlatform()
@@ -472,7 +474,8 @@ public final class ShadowBuilder implements AutoCloseable {
 
     private Attempt openAttempt(BuildState state) {
         ShadowKeyspaces keyspaces = ShadowKeyspaces.open(environment.store(), environment.layout());
-        Attempt opened = new Attempt(keyspaces, new Capture(environment, keyspaces, state));
+        Attempt opened = new Attempt(
+                keyspaces, new Capture(environment, keyspaces, state, taskExecutor::scheduleDeferredChanges));
         attempt = opened;
         progress.setEstimatedRowCount(keyspaces.source().estimateKeyCount());
         return opened;

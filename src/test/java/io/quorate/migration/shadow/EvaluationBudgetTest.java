@@ -12,9 +12,11 @@ import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.StoredExpression;
 import io.quorate.schema.TableDefinition;
 import io.quorate.store.Applier;
+import io.quorate.store.GroupVersion;
 import io.quorate.store.Store;
 import io.quorate.store.payload.WriteEntryBuilder;
-import io.quorate.testing.ExpectedFailure;
+import io.quorate.testing.FormatAssertions;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.nio.file.Path;
@@ -22,9 +24,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class EvaluationBudgetTest {
     private static final IndexDefinition PRIMARY_KEY =
@@ -40,22 +45,56 @@ class EvaluationBudgetTest {
     /** Three times the limit of one entry. */
     private static final Duration TOTAL_APPLY_TIME = Duration.ofSeconds(3);
 
-    @Test
-    void discardsBuildInsteadOfEvaluatingEveryRowOfCostlyEntry(@TempDir Path directory) {
+    @ParameterizedTest
+    @CsvSource({"V3,none,true", "V3,crash,true", "V3,snapshot,true", "V2,none,true", "V2,crash,false"})
+    void defersRestOfCostlyEntry(
+            GroupVersion version, String interruption, boolean expectedKept, @TempDir Path directory)
+            throws IOException {
         try (BuildScenario scenario = createScenario(directory)) {
             TestNode node = scenario.node;
+            node.commitPayload(version.encodeEntry());
+            waitForBuild(scenario);
+            long attemptId = readAttemptId(scenario);
+
+            Path checkpoint = directory.resolve("deferred");
+            int rowCount = insertRowsUntilSomeAreDeferred(scenario, checkpoint);
+            if (interruption.equals("crash")) {
+                node.replaceStore(checkpoint);
+                openBuilder(scenario);
+            } else if (interruption.equals("snapshot")) {
+                node.replaceStoreWithExport();
+                openBuilder(scenario);
+            }
+            // The last row is deferred, so its deletion must be too. The next one exceeds the work limit of a row.
+            byte[] unfitRow = new ModelTable(node.getSource()).encodeRow(Map.of(0, "-1", 1, "1000000"));
+            scenario.writer.addChange(encodeRow(scenario, rowCount - 1), null);
+            scenario.writer.addChange(null, unfitRow);
+            scenario.writer.commitChanges();
+            scenario.waitUntil(() -> {
+                assertThat(node.confirmReady()).isFalse();
+                return node.getBuilder().getProgress().conflictCount() == 1;
+            });
+            scenario.writer.addChange(unfitRow, null);
+            scenario.writer.commitChanges();
+            scenario.waitUntil(node::confirmReady);
+            node.getStore().flush();
+            node.crashAndReopenStore();
             waitForBuild(scenario);
 
-            insertRows(scenario, 0, 10);
-            assertThat(node.confirmReady()).isTrue();
-
-            insertRows(scenario, 10, 5000);
-            boolean isBuildKept = node.confirmReady();
-            // The discard keeps apply responsive, but a build should survive every transaction.
-            ExpectedFailure.assertStillFails(
-                    "bug-batch-update-rolls-back-check",
-                    () -> assertThat(isBuildKept).isTrue());
+            assertThat(readAttemptId(scenario) == attemptId).isEqualTo(expectedKept);
+            new ModelTable(scenario.plan.target())
+                    .assertStoreHasRows(
+                            node.getStore(),
+                            IntStream.range(0, rowCount - 1)
+                                    .mapToObj(EvaluationBudgetTest::createRow)
+                                    .toList());
         }
+    }
+
+    @Test
+    void refusesNewerFormatVersionOfDeferredChange() {
+        FormatAssertions.assertRefusesNewerVersion(
+                "deferred row change", () -> DeferredChange.decode(new byte[] {FormatAssertions.NEWER_VERSION}));
     }
 
     @Test
@@ -73,6 +112,40 @@ class EvaluationBudgetTest {
             assertThat(reserveReplyDelays(store, tableId)).isPositive();
             assertThat(reserveReplyDelays(store, tableId + 1)).isZero();
         }
+    }
+
+    /** Applies entries of growing size until one leaves the build unready, and saves that state. Returns the number of rows. */
+    private static int insertRowsUntilSomeAreDeferred(BuildScenario scenario, Path checkpoint) {
+        TestNode node = scenario.node;
+        Applier applier = node.getStore().getApplier();
+        return node.submit(_ -> {
+                    int rowCount = 0;
+                    while (node.getBuilder().confirmReady()) {
+                        assertThat(rowCount).as("rows without a deferral").isLessThan(15_000);
+                        int firstId = rowCount;
+                        rowCount += 300 + rowCount / 2;
+                        byte[] payload = encodeInsertions(scenario, firstId, rowCount);
+                        node.appendPayload(payload);
+                        applier.apply(applier.getCurrentIndex(), payload);
+                        applier.writeBatch();
+                    }
+                    assertThat(node.getBuilder().getProgress().phase()).isNotEqualTo(ShadowProgress.Phase.READY);
+                    node.getStore().createCheckpoint(checkpoint);
+                    return rowCount;
+                })
+                .join();
+    }
+
+    private static byte[] encodeInsertions(BuildScenario scenario, int firstId, int endId) {
+        WriteEntryBuilder entry = new WriteEntryBuilder();
+        entry.startTable(scenario.node.getSource().id(), scenario.node.getLayoutVersion(), 0);
+        IntStream.range(firstId, endId).forEach(id -> entry.addRowChange(null, encodeRow(scenario, id)));
+        return entry.build(null);
+    }
+
+    private static long readAttemptId(BuildScenario scenario) {
+        return BuildState.decode(scenario.node.getStore().readLocalMetadata(BuildState.getMetadataKey(scenario.plan)))
+                .attemptId();
     }
 
     /** Returns the longest delay of a burst of commits. */
@@ -93,10 +166,7 @@ class EvaluationBudgetTest {
                     for (int id = 0;
                             node.getBuilder().confirmReady() && clock.getCurrentThreadCpuTime() < endNanos;
                             id++) {
-                        WriteEntryBuilder entry = new WriteEntryBuilder();
-                        entry.startTable(node.getSource().id(), node.getLayoutVersion(), 0);
-                        entry.addRowChange(null, encodeRow(scenario, id));
-                        applier.apply(applier.getCurrentIndex(), entry.build(null));
+                        applier.apply(applier.getCurrentIndex(), encodeInsertions(scenario, id, id + 1));
                         applier.writeBatch();
                     }
                     return node.getBuilder().confirmReady();
@@ -117,13 +187,21 @@ class EvaluationBudgetTest {
                 true);
     }
 
-    private static void waitForBuild(BuildScenario scenario) {
+    private static void openBuilder(BuildScenario scenario) {
         scenario.node.openBuilder(scenario.plan, BuildLimits.createDefault(2), new Throttle(new Pacer(2)), () -> {});
+    }
+
+    private static void waitForBuild(BuildScenario scenario) {
+        openBuilder(scenario);
         scenario.waitUntil(scenario.node::confirmReady);
     }
 
     private static byte[] encodeRow(BuildScenario scenario, int id) {
-        return new ModelTable(scenario.node.getSource()).encodeRow(Map.of(0, String.valueOf(id), 1, "3000"));
+        return new ModelTable(scenario.node.getSource()).encodeRow(createRow(id));
+    }
+
+    private static Map<Integer, String> createRow(int id) {
+        return Map.of(0, String.valueOf(id), 1, "3000");
     }
 
     private static void insertRows(BuildScenario scenario, int firstId, int rowCount) {
