@@ -50,6 +50,7 @@ public final class FailoverBench {
             double medianGapMs,
             double worstGapMs,
             List<Double> gapsMs,
+            int standbyConnections,
             List<Check> checks,
             Correctness correctness)
             implements Report {
@@ -57,6 +58,7 @@ public final class FailoverBench {
         public String formatText() {
             return correctness.formatText()
                     + Check.formatTable(checks)
+                    + "standby_connections=%d%n".formatted(standbyConnections)
                     + "write gaps in ms: %s%n%s: median %.1f ms, worst %.1f ms, %s%n"
                             .formatted(
                                     gapsMs,
@@ -110,7 +112,15 @@ public final class FailoverBench {
                             : List.of());
             List<Double> sorted = gaps.stream().sorted().toList();
             double median = (sorted.get((runCount - 1) / 2) + sorted.get(runCount / 2)) / 2;
-            return new Result(Check.areAllPassed(checks), variant, median, sorted.getLast(), gaps, checks, correctness);
+            return new Result(
+                    Check.areAllPassed(checks),
+                    variant,
+                    median,
+                    sorted.getLast(),
+                    gaps,
+                    settings.load().standbyConnectionCount(),
+                    checks,
+                    correctness);
         }
     }
 

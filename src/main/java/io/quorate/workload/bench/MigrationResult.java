@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param isVoid whether the load generator fell behind, or the primary was not killed in time
  * @param seconds from submission until a majority served the new layout and indexes
  * @param failoverGapMs the longest gap in acknowledged writes after the primary was killed, if it was
+ * @param standbyConnections the writers' idle connections to each replica, which shorten the backlog of a failover
  * @param promotions the increase of the epoch; null for a server without the admin API
  */
 public record MigrationResult(
@@ -27,6 +28,7 @@ public record MigrationResult(
         LatencySummary readsBefore,
         LatencySummary readsDuring,
         @Nullable Double failoverGapMs,
+        int standbyConnections,
         @Nullable Long promotions,
         List<Check> checks,
         Correctness correctness,
@@ -53,7 +55,8 @@ public record MigrationResult(
         nodes.forEach(node -> text.append("  %s%n".formatted(node.formatText())));
         events.forEach(event -> text.append("  %8.3f s  %s%n".formatted(event.seconds(), event.description())));
         if (failoverGapMs != null) {
-            text.append("  write gap at failover: %.1f ms%n".formatted(failoverGapMs));
+            text.append("  write gap at failover: %.1f ms, standby_connections=%d%n"
+                    .formatted(failoverGapMs, standbyConnections));
         }
         return text + "  " + correctness.formatText() + Check.formatTable(checks);
     }

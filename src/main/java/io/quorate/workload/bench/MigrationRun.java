@@ -239,6 +239,7 @@ public final class MigrationRun {
                                                         failover.startNanos() + MAX_FAILOVER_GAP.toNanos()))))
                                 .max()
                                 .orElseThrow(),
+                settings.load().standbyConnectionCount(),
                 promotions,
                 checks,
                 correctness,
