@@ -203,11 +203,4 @@ class EvaluationBudgetTest {
     private static Map<Integer, String> createRow(int id) {
         return Map.of(0, String.valueOf(id), 1, "3000");
     }
-
-    private static void insertRows(BuildScenario scenario, int firstId, int rowCount) {
-        for (int id = firstId; id < firstId + rowCount; id++) {
-            scenario.writer.addChange(null, encodeRow(scenario, id));
-        }
-        scenario.writer.commitChanges();
-    }
 }
