@@ -18,10 +18,15 @@ first burst of such entries does not make the primary step down. No format chang
 completed, and they changed 6,660 rows instead of 9,740 without any limit. The median time of an insert into another table was 5 ms instead of 2 s,
 after a first burst that delayed one by 2 s.
 
-**Remaining limit.** A single transaction whose rows need over 1 s for the expressions still makes each node start its build again, as
-[expressions.md](../docs/expressions.md#migrations) says. One `UPDATE` of 1,000 of those rows does so, and repeating it rolled the migration back.
-A later reply cannot shorten one entry, and without that limit one entry can stop the writes of the group for minutes.
-`EvaluationBudgetTest.discardsBuildInsteadOfEvaluatingEveryRowOfCostlyEntry` marks the discard as an expected failure.
+**One large transaction** whose rows needed over 1 s still made each node start its build again, and repeating it rolled the migration back. Now `Capture`
+stores the rest of such an entry, and the table's later changes, in a queue, and records them in steps of 10 ms between the batches of apply. Until the queue is empty the build is not
+ready, and `BuildTaskExecutor` holds its other tasks. A restart or a snapshot continues the queue as it would a log replay. Below group version 3 the build's state is
+deleted meanwhile, because an earlier release would ignore the queue; a restart in that time starts the build again.
 
-**Tests.** `EvaluationBudgetTest.keepsBuildAndSlowsWritersAfterManySmallCostlyEntries` replaces the two tests of the removed rule.
+Three updates of 1,000 costly rows, with a restart of a replica, discarded no build, and delayed an insert into another table by at most 2.1 s on an overloaded machine.
+Writers whose transactions each cost more than the 10 s of a reply's delay can keep the queue filled, and the migration then waits for them.
+With 30% of all changes deferred by a temporary patch that also slowed the steps, 146 of 147 property and migration tests passed. One timed out, and passed without the slowdown.
+
+**Tests.** `EvaluationBudgetTest.defersRestOfCostlyEntry` replaces the expected failure.
+`EvaluationBudgetTest.keepsBuildAndSlowsWritersAfterManySmallCostlyEntries` replaces the two tests of the removed rule.
 `ReplyDelayTest` fails without the delay, and `WritePacerTest` checks the schedule.

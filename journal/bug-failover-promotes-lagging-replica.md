@@ -20,4 +20,5 @@ commit that it lacked. A node that has applied no more than a lagging one now ha
 
 **That fix was also incomplete.** The same model saw the original outage in one of three runs: a resumed replica gets the whole log within a second, before its backlog has an age.
 A node whose 4 MiB apply queue overflows now has the lower rank at once. `LaggingReplicaIT` failed without that in two of three runs.
-A switchover counts another replica as current only if that one could be its target; this came from the code and has no test.
+A switchover counts another replica as current only if that one could be its target; `acceptsSwitchoverToLaggingReplicaIfOnlyANonVoterIsCurrent` fails without that.
+`ApplyLoopTest.lowersReadinessAsSoonAsFewLargeEntriesOverflowTheQueue` tests the overflow deterministically, and `prefersAnotherReplicaToOneWhoseLargeBacklogHasNoAgeYet` its effect on a promotion.

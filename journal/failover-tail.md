@@ -52,6 +52,9 @@ cores. Run 11 shows the group without that limit. Its option stays off by defaul
 One named group or Bouncy Castle's curves changed a handshake's cost by less than 10% in the first 5,000. Conscrypt halved it on one
 thread, but saved only a quarter in run 13, which did not justify a library of 7 MB.
 
+The other changes to the client cannot hide a backlog: latency counts from each request's scheduled time, however many connections or readers send it, and only 2 s are excluded.
+Standby connections do remove work, so the reports of migrations and failovers record their number.
+
 Shenandoah was no better than ZGC: that reader was 7 s behind at the end of the warm-up.
 
 With 15,000 writes/s and no migration, five kills gave gaps of 125 to 162 ms. The kernel takes 40 to 50 ms to free the node's memory before it closes

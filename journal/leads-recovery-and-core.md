@@ -18,6 +18,8 @@ Two models listed these suspicions without running them. A third followed each b
 | A node with outdated accounts decides logins | [Fixed](bug-old-password-accepted-by-empty-node.md). |
 | A deposed primary answers 1146 or 1049 | [Fixed](bug-deposed-primary-answers-prepare.md). |
 | A transaction with a snapshot keeps reading on a quarantined or removed node | Fixed: each of its queries calls `Execution.checkReplicaReadable`. |
+| A node stays behind under migrations without a pause | [Fixed](bug-node-stays-behind-successive-migrations.md). |
+| Only log bytes bound a replay | [Fixed](bug-replay-bounded-only-by-bytes.md). |
 | A primary with a stalled log keeps every entry in the heap | [Fixed](bug-stalled-log-disk-exhausts-primary-heap.md). |
 
 Not followed, because they concern memory or disk space and no answer: `EntryLoader` bounds its chunks by count, the MANIFEST has RocksDB's default size limit,
@@ -27,9 +29,7 @@ and a drop of shared tables once freed no space for 45 s. The one build that was
 
 Seen, without a control:
 
-- Under migrations without a pause, a node that had lost its log or tables was left out of each cut-over and downloaded snapshots for over 90 s, in three of three runs on an overloaded machine. It caught up when they stopped.
 - One failover to a current replica took 8.9 s on a shared machine. No logs were kept.
-- Under a costly new `CHECK`, a killed node replayed about 270 entries for 100 s, because only log bytes bound a replay.
 - After a recovery from the only upgraded node, `node add` of 6b45cd6 nodes fails until they are upgraded.
 
 From the code only: a slow name lookup of a dead non-member may block a router's event loop; a recovery by 6b45cd6 ranks below an earlier one by 0.2.0; a node can be promoted while

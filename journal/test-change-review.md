@@ -162,4 +162,4 @@ of the changes in this table.
 | `StoredExpressionRun` accepts an error for a printed definition if MySQL gives the same | As strict. |
 | `ImportIT` passes `--json-as-text`; its source's writers repeat after any error without a code | The product changed: by default such documents stop an import. The writers talk only to MySQL. |
 | Load generator: 64 concurrent handshakes for writers and 4 for readers instead of 32 for both; readers of a failed node spread evenly; two remote readers send all reads | The rates, limits and open-loop latencies are unchanged, but the client is easier on a failover. Compare releases only with one generator. |
-| Load generator: `--standby-connections` | **An easier workload**, off by default. The report does not record it, so each figure that uses it must say so. |
+| Load generator: `--standby-connections` | **An easier workload**, off by default. The reports of migrations and failovers now record it. |
