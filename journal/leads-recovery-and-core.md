@@ -8,6 +8,7 @@ Two models listed these suspicions without running them. A third followed each b
 | A table that is rewritten twice during a check is not compared | [Fixed](bug-check-skips-table-rewritten-twice.md). |
 | Error 1290 follows a successful implicit commit | Fixed [behind a router](bug-committed-transaction-reported-rolled-back.md) and [without one](bug-refusal-after-implicit-commit.md), where it was reproduced. |
 | `group recover` accepts a quarantined node | [Fixed](bug-recover-accepts-quarantined-node.md). |
+| `group recover` is never possible from a left-out survivor whose build has failed or was deleted for disk space | No bug. On five real nodes, a survivor with a deleted build, staged writes and a failed snapshot request refused the recovery. Given space, with and without a restart, it repeated the build alone, and was recovered with every row. A failed build is repeated too (`ShadowBuilder.waitForRetry`); that was only read. |
 | Of two restores of one backup, neither retires the other | [Fixed](bug-old-node-retires-restored-group.md). |
 | `coerceTime` and `coerceDateTime` have changed since 0.1.0 without a group version | No different value. Both changes replace one error with error 1235, and a build converts strictly, so it fails on either release. |
 | `auto_increment_increment` ends a routed session at a switchover to 0.1.0 | Likely, and not changed. That release refuses the value, so the session ends with an error and generates no wrong id. |
