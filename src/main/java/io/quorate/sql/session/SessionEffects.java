@@ -31,6 +31,7 @@ final class SessionEffects implements SessionAccess {
     private @Nullable Long assignedInsertId;
     private long skippedRowCount;
     private boolean irreversible;
+    private boolean releasesNamedLock;
     private boolean stateChangesRefused;
 
     SessionEffects(SqlSession session, ExecutionControl control) {
@@ -40,6 +41,10 @@ final class SessionEffects implements SessionAccess {
 
     boolean isIrreversible() {
         return irreversible;
+    }
+
+    boolean releasesNamedLock() {
+        return releasesNamedLock;
     }
 
     /** For a write whose response a router may recover from the session result, which holds no session state. */
@@ -225,6 +230,7 @@ final class SessionEffects implements SessionAccess {
     @Override
     public @Nullable Boolean releaseNamedLock(String name) {
         checkStateChangeAllowed("RELEASE_LOCK");
+        releasesNamedLock = session.holdsNamedLocks();
         beginIrreversibleEffect();
         confirmLockEpoch(getLockEpoch());
         session.state.markChanged();
@@ -234,6 +240,7 @@ final class SessionEffects implements SessionAccess {
     @Override
     public long releaseAllNamedLocks() {
         checkStateChangeAllowed("RELEASE_ALL_LOCKS");
+        releasesNamedLock = session.holdsNamedLocks();
         beginIrreversibleEffect();
         if (session.holdsNamedLocks()) {
             confirmLockEpoch(getLockEpoch());

@@ -215,8 +215,9 @@ final class StatementRunner {
     }
 
     private void moveToWorker() {
-        // The end of a transaction is never refused; it also releases locks for which others may wait.
+        // The end of a transaction and the release of a named lock are never refused, as others may wait for them.
         boolean mayRefuse = control.needsAdmission()
+                && !(execution != null && execution.effects.releasesNamedLock())
                 && !(session.transactions.holdsRowLocks() && findRole().endsTransaction());
         SqlException overload = mayRefuse ? session.services.workerSlots.findOverloadError() : null;
         if (overload != null) {

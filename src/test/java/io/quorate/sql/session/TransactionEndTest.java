@@ -69,6 +69,18 @@ class TransactionEndTest {
         assertThat(countRowsAfterCommit()).isEqualTo("0");
     }
 
+    @ParameterizedTest
+    @CsvSource({"SELECT RELEASE_LOCK('job'), 1", "DO RELEASE_ALL_LOCKS(), ok 0"})
+    void releasesNamedLockUnderOverload(String statement, String expectedSummary) {
+        client.executeAll("DO GET_LOCK('job', 0)");
+        overloadWorkers();
+
+        CompletableFuture<TestSession.Reply> reply = client.startStatement(statement);
+        overloadEnd.complete(true);
+
+        assertThat(reply.join().getSummary()).isEqualTo(expectedSummary);
+    }
+
     private String countRowsAfterCommit() {
         WorkerSlots slots = getWorkerSlots();
         ClusterFixture.waitUntil("the overload has ended", () -> !slots.hasWaitingWorkers());
