@@ -111,6 +111,9 @@ public interface Session extends AutoCloseable {
     /** Records the failure of a statement whose transaction has ended on another connection. */
     void recordFailure(SqlException error);
 
+    /** Makes ROW_COUNT() return 0, as after a command that is no statement and is answered with OK. */
+    void resetRowCount();
+
     /** Returns a number that changes whenever the result of {@link #exportState} does. */
     int getStateVersion();
 

@@ -113,7 +113,7 @@ final class CommandProcessor {
 
     private void executeControlCommand(int type, PayloadReader body) {
         switch (type) {
-            case Command.PING -> response.sendOk(UpdateResult.EMPTY);
+            case Command.PING -> completeControlCommand();
             case Command.STATISTICS -> response.sendText(statistics.formatSummary());
             case Command.FIELD_LIST -> listFields(body.readTerminatedString());
             case Command.STMT_FETCH ->
@@ -138,7 +138,7 @@ final class CommandProcessor {
                                 statements.addStatement(prepared).getId(), prepared));
             case Command.STMT_RESET -> {
                 statements.getStatement(body.readInt()).reset();
-                response.sendOk(UpdateResult.EMPTY);
+                completeControlCommand();
             }
             case Command.STMT_SEND_LONG_DATA -> {
                 statements.appendLongData(body.readInt(), body.readRemainingBytes());
@@ -161,6 +161,11 @@ final class CommandProcessor {
             session.execute(statement, 0, statement.length, response.createTextSink(0));
             return;
         }
+        completeControlCommand();
+    }
+
+    private void completeControlCommand() {
+        session.resetRowCount();
         response.sendOk(UpdateResult.EMPTY);
     }
 

@@ -72,7 +72,8 @@ public record Limit(@Nullable Node count, @Nullable Node offset) {
         double number = switch (value) {
             case Number given -> given.doubleValue();
             case Text text when text.toString().matches("\\d{1,20}") -> Double.parseDouble(text.toString());
-            case null, default -> -1;
+            case null -> 0;
+            default -> -1;
         };
         if (number < 0 || number != Math.rint(number)) {
             throw new SqlException(

@@ -435,6 +435,11 @@ final class SqlSession implements Session {
         recordResult(new Diagnostics(), null, error);
     }
 
+    @Override
+    public void resetRowCount() {
+        previousRowCount = 0;
+    }
+
     /** Sets what ROW_COUNT() and SHOW WARNINGS report of the last statement. */
     void recordResult(Diagnostics conditions, @Nullable UpdateResult update, @Nullable SqlException error) {
         previousRowCount = update == null || error != null ? -1 : update.affectedRows();

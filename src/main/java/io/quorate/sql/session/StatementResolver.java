@@ -32,9 +32,7 @@ record StatementResolver(StatementCache cache) {
             memory.reserveWorkingBytes(Math.max(SCAN_BYTES_PER_CHARACTER * length, literalBytes));
         }
         NormalizedStatement normalized = StatementNormalizer.extractLiterals(text, offset, length, mode);
-        if (normalized.text().bytes().length == 0 && new String(text, offset, length, UTF_8).isBlank()) {
-            throw new SqlException(ErrorCode.EMPTY_QUERY, "Query was empty");
-        }
+        checkNotEmpty(normalized.text(), text, offset, length);
         memory.addStatementBytes(literalBytes);
         return new Invocation(
                 getStatement(normalized.text(), memory), normalized.parameters(), normalized.additionalRows(), null);
@@ -47,7 +45,15 @@ record StatementResolver(StatementCache cache) {
             runner.control.requireWorker();
             runner.memory.reserveWorkingBytes(SCAN_BYTES_PER_CHARACTER * text.length);
         }
-        return getStatement(StatementNormalizer.removeComments(text, 0, text.length, source.mode()), runner.memory);
+        StatementText normalized = StatementNormalizer.removeComments(text, 0, text.length, source.mode());
+        checkNotEmpty(normalized, text, 0, text.length);
+        return getStatement(normalized, runner.memory);
+    }
+
+    private static void checkNotEmpty(StatementText normalized, byte[] text, int offset, int length) {
+        if (normalized.bytes().length == 0 && new String(text, offset, length, UTF_8).isBlank()) {
+            throw new SqlException(ErrorCode.EMPTY_QUERY, "Query was empty");
+        }
     }
 
     private CachedStatement getStatement(StatementText text, StatementMemory memory) {

@@ -262,7 +262,7 @@ final class StatementRunner {
         if (error != null && commitTag == null) {
             error = session.convertRefusalAfterCommit(error);
         }
-        if (preparation == null) {
+        if (preparation == null || error != null) {
             recordResult(outcome.update(), error);
         }
         memory.releaseAll();

@@ -430,6 +430,23 @@ class RelaySessionTest {
         assertThat(readMessage(connection)).isEqualTo(new Refusal("serves no reads"));
     }
 
+    @Test
+    void resetsRowCountAtControlCommands() throws InterruptedException {
+        StreamClient connection = attachSession(1, 1);
+        executeCommand(
+                connection, new PacketWriter().writeByte(Command.STMT_PREPARE).writeString("DO 1"));
+        for (PacketWriter command : List.of(
+                new PacketWriter().writeByte(Command.PING),
+                new PacketWriter().writeByte(Command.INIT_DB).writeString("test"),
+                new PacketWriter().writeByte(Command.STMT_RESET).writeInt(1))) {
+            executeQuery(connection, "UPDATE t SET n = 5", Request.FIRST_ATTEMPT);
+            executeCommand(connection, command);
+            executeQuery(connection, "UPDATE t SET n = 10 + ROW_COUNT()", Request.FIRST_ATTEMPT);
+
+            assertCounterEquals(10);
+        }
+    }
+
     /** mysql_stmt_store_result() fetches once, and takes the response for the whole result. */
     @ParameterizedTest
     @CsvSource({"-1, 30", "25, 25"})
