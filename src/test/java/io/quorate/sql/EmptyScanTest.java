@@ -2,6 +2,7 @@ package io.quorate.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorate.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -75,5 +76,16 @@ class EmptyScanTest extends EngineTestBase {
         second.executeAll("UNLOCK TABLES");
         assertThat(reply.join().error()).isNull();
         assertThat(first.execute("SET TRANSACTION READ ONLY")).isEqualTo("error 1568");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"WHERE n = 1 AND n = 2", "WHERE id IS NULL", "WHERE NOT (1 OR n)", "HAVING 0"})
+    void takesNoSnapshotForContradiction(String clause) {
+        first.executeAll("BEGIN", "SELECT * FROM t " + clause);
+        second.executeAll("UPDATE t SET n = 5");
+        String sum = first.execute("SELECT SUM(n) FROM t");
+
+        ExpectedFailure.assertStillFails(
+                "bug-contradiction-takes-snapshot", () -> assertThat(sum).isEqualTo("10"));
     }
 }
