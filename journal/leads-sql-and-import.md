@@ -43,3 +43,13 @@ Models that tested the SQL engine and the importer left these suspicions without
 | `cancelReservation` lowers the counter below an explicit id | [Fixed](bug-cancelled-reservation-passes-explicit-id.md) earlier |
 | Beside concurrent explicit ids, statements with generated ids get 1062 | No bug: an explicit id can take a value that another statement has reserved. In 8 s of nine sessions, MySQL refused 549 of 18,230 replacements and its upserts updated 899 such rows; Quorate refused 2 of 3,034 and updated 5. |
 | With server-side statements, Connector/J reports a query timeout as error 1317 | No bug. The driver checks its timer only if the first packet is no error, so an `UPDATE` gives 1317 on MySQL too. For a query, MySQL sends the columns first, and the driver throws without reading them. With 251 columns that broke the connection to MySQL, while Quorate's stayed usable, so the order is not copied. |
+
+## Leads from the client tests of 445575f
+
+| Lead | Result |
+|---|---|
+| Django reports false violations of a conditional `UniqueConstraint` | No wrong answer. Reproduced with Django 6.0: its validation uses an `EXISTS` subquery on the table, which gets error 1235. `Q.check()` logs the error and returns true. Now documented. |
+| `ROW_COUNT()` after `COM_PING` and `COM_INIT_DB`; `LIMIT ?` with NULL; an empty preparation; `SHOW ERRORS` after a failed one | [Fixed](bug-protocol-command-results.md) |
+| `RELEASE_LOCK` gets error 1041 | [Fixed](bug-overload-refuses-lock-release.md) |
+| `SELECT 1;;SELECT 2` runs both statements | Reproduced; MySQL runs the first and gives 1064. No change: each statement runs once and in order, and scripts that work would fail. |
+| A query that ends in a NUL byte gets 1064 | Reproduced; MySQL ignores the byte. Not fixed. |
