@@ -178,6 +178,8 @@ class TransactionDifferentialIT {
         for (String sql : generator.generateSetup()) {
             executeOnBoth(0, sql);
         }
+        // An earlier seed may have turned autocommit off, and a deadlock must not roll back the initial rows.
+        executeOnBoth(0, "COMMIT");
         return generator;
     }
 
