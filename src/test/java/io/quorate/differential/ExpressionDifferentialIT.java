@@ -1,7 +1,10 @@
 package io.quorate.differential;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.quorate.testing.ClusterFixture;
 import io.quorate.testing.MysqlServer;
+import io.quorate.testing.SqlAssertions;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -49,6 +52,26 @@ class ExpressionDifferentialIT {
                             .forEach(sql -> servers.compareStatement(sql, false, "seed " + seed)));
         }
         report.assertAgreement();
+    }
+
+    @Test
+    void keepsSignednessOfPreparedResult() throws SQLException {
+        try (Connection quorate = CLUSTER.connectToPrimary("g1")) {
+            SqlAssertions.executeSql(
+                    quorate,
+                    "CREATE DATABASE signedness",
+                    "CREATE TABLE signedness.t (u BIGINT UNSIGNED, i INT UNSIGNED)",
+                    "INSERT INTO signedness.t VALUES (18446744073709551000, NULL)");
+            Outcome outcome = ParameterizedStatement.extractLiterals(
+                            "SELECT u + 1, COALESCE(i, -1), COALESCE(u, NULL) FROM signedness.t")
+                    .executeOn(quorate);
+
+            assertThat(outcome)
+                    .isInstanceOfSatisfying(
+                            Outcome.Rows.class,
+                            result -> assertThat(result.rows())
+                                    .containsExactly(List.of("18446744073709551001", "-1", "18446744073709551000")));
+        }
     }
 
     private static List<String> listJsonStatements(JsonGenerator json) {

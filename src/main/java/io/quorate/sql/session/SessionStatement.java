@@ -6,7 +6,10 @@ import io.quorate.sql.PreparedStatement;
 import io.quorate.sql.ResultColumn;
 import io.quorate.sql.SqlLimits;
 import io.quorate.sql.plan.QueryPlan;
+import io.quorate.sql.syntax.Node;
 import io.quorate.sql.syntax.Statement;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -52,10 +55,43 @@ final class SessionStatement implements PreparedStatement {
             }
             if (execution.getPlan(syntax) instanceof QueryPlan query) {
                 columns = query.columns();
+                if (syntax instanceof Statement.Select select
+                        && select.items().stream()
+                                .anyMatch(item -> item.expression().containsNode(Node.Parameter.class::isInstance))) {
+                    adoptIntegerSignedness(select, execution);
+                }
             }
         }
         checkColumnCount(columns);
         return Outcome.OK;
+    }
+
+    /**
+     * Connector/J decodes each integer with the signedness that its column had at PREPARE. For {@code u + ?}, that must be
+     * the signedness with an integer parameter, and not with NULL.
+     */
+    private void adoptIntegerSignedness(Statement.Select select, Execution execution) {
+        @Nullable Object[] parameters = execution.invocation.parameters();
+        Arrays.fill(parameters, 1L);
+        try {
+            List<ResultColumn> integerColumns = ((QueryPlan) execution.getPlan(select)).columns();
+            List<ResultColumn> merged = new ArrayList<>(columns);
+            for (int index = 0; index < merged.size(); index++) {
+                ResultColumn column = integerColumns.get(index);
+                if (column.type().kind().isInteger()
+                        && column.type().unsigned() != merged.get(index).type().unsigned()) {
+                    merged.set(index, column);
+                }
+            }
+            columns = List.copyOf(merged);
+        } catch (SqlException e) {
+            // Any other error means only that some parameter cannot be an integer.
+            if (e.getCode() == ErrorCode.QUERY_INTERRUPTED || e.getCode() == ErrorCode.OUT_OF_RESOURCES) {
+                throw e;
+            }
+        } finally {
+            Arrays.fill(parameters, null);
+        }
     }
 
     static void checkColumnCount(List<ResultColumn> columns) {
