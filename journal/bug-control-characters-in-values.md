@@ -1,11 +1,23 @@
-# Three strings with control characters differ from MySQL (open)
+# Strings with control characters differed from MySQL
 
-The differential tests found them in seeds 910000 to 910039, which had no other difference. The causes were not examined, and no fix was tried.
+The differential tests found three cases in seeds 910000 to 910039. A model then put eleven kinds of white space and control characters at each position of dates, times and numbers:
+99 of 1,230 statements differed from MySQL 8.4.
 
-| Statement | MySQL 8.4 | Quorate |
-|---|---|---|
-| `INSERT` of `' 0\t1'` into a `TIME` column | Error 1292 | Stores 01:00:00 |
-| `WHERE datetime_column <= '\0'` | Error 1525 | No rows |
-| `ADD CHECK (NOT (integer_column NOT IN ('_', '\0')))` | Error 1292 | Error 3819 |
+| Statement | MySQL, and now Quorate | Before | Cause |
+|---|---|---|---|
+| `' 0\t1'` into a `TIME`; `'20200102 '` into a `DATE`; `CAST('2020-01-02\0' AS DATE)` | Error 1292; error 1292; the date | A value; a value; NULL | Regular expressions only approximated MySQL's grammar, and `String.strip` removes Unicode white space. |
+| `'\n1'` into an `INT` | Error 1366 | 1 | MySQL skips only spaces and tabs before an integer. |
+| `WHERE datetime_column <= '\0'` | Error 1525, or 1292 in a write | No rows | A literal of `WHERE` becomes a parameter of the cached plan, which was checked only for a row with a date. |
+| `CHECK (n IN ('_', '\0'))` | Error 1292 | Every write failed | MySQL converts such a list, and a string beside a `BIGINT`, when the table is defined. |
 
-`MysqlDifferenceTest.rejectsStringWithControlCharacterLikeMysql` and `AlterStatementIT.rejectsCheckOfInvalidNumbersLikeMysql` have the expected failures.
+**Fix.** `TemporalScanner` reads dates and times field by field. Each execution of a text statement checks its date literals; a true parameter or a variable is not checked, as in MySQL.
+`DeterminismRules` converts the constants of a new definition.
+
+**Cost.** The patterns stay in `Temporals` for migrations below group version 3, and for [expressions that were defined then](bug-year-is-signed.md).
+
+**Open.** A comparison of 4,200 statements with randomly edited dates and times left two kinds of difference, for which there was no time. MySQL stores a `TIME` for some malformed dates, such as
+`'20200100T030005'` and `'-2020-01-02 03:04:05+02:00'`, which get error 1292 here. It rejects an offset in the year 1020, which is applied here.
+`MysqlDifferenceTest.storesTimeOfDateWithZeroDay` is the expected failure.
+
+**Tests.** `control-characters.sql` in `RecordedStatementTest`, `MysqlDifferenceTest.rejectsStringWithControlCharacterLikeMysql`, `AlterStatementIT.rejectsCheckOfInvalidNumbersLikeMysql`, and
+`ConversionVersionTest.readsWhiteSpaceAsTheOldestReleaseOfTheGroupDoes`.

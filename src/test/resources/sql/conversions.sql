@@ -109,7 +109,7 @@ SELECT CASE duration WHEN '2024-12-31 01:23:47' THEN 1 END FROM mixed_lists
 SELECT CONCAT(name, 'b') >= day FROM mixed_lists
 --> error 1235
 SELECT CAST('127.5' AS DATETIME)
---> error 1235
+--> (2012-07-05 00:00:00) [DATETIME]
 SELECT LOCATE(_utf8mb4 x'000202', '_中E' COLLATE utf8mb4_unicode_ci)
 --> error 1235
 CREATE TABLE large_numbers (b BIGINT, d DECIMAL(30,0))

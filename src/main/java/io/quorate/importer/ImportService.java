@@ -20,6 +20,7 @@ import io.quorate.schema.SqlException;
 import io.quorate.schema.TableDefinition;
 import io.quorate.sql.CommitService;
 import io.quorate.sql.InternalDatabase;
+import io.quorate.sql.stored.ExpressionVersions;
 import io.quorate.store.GroupVersion;
 import io.quorate.store.catalog.Catalog;
 import io.quorate.store.catalog.CatalogChange;
@@ -132,7 +133,8 @@ public final class ImportService implements AutoCloseable {
                         ? new CatalogChange.CreateDatabase(database)
                         : new CatalogChange.AlterDatabase(database));
         for (SourceTable table : schema.parseTables()) {
-            TableDefinition definition = table.getDefinition();
+            TableDefinition definition = ExpressionVersions.assignVersion(
+                    table.getDefinition(), null, host.store().getGroupVersion().getExpressionVersion());
             changes.add(new CatalogChange.CreateTable(definition.withIndexes(List.of(definition.primaryKey())), 0));
         }
         return new CatalogEntry(changes, List.of(), null);

@@ -1,5 +1,8 @@
 package io.quorate.schema;
 
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The rules by which a migration converts rows, named after the group version that introduced them. Each node converts
  * rows itself, so all nodes must use the rules of the oldest release that may take part in the build.
@@ -7,11 +10,28 @@ package io.quorate.schema;
 public enum ConversionVersion {
     /** Prints a subnormal DOUBLE with at least two digits. */
     V1,
-    /** Does not evaluate an expression again for renamed operands, or for a generated column of a wider type. */
+    /**
+     * Does not evaluate an expression again for renamed operands, or for a generated column of a wider type. YEAR() is
+     * signed, and white space in a date, time or integer does not follow MySQL's rules.
+     */
     V2,
     V3;
 
     public static final ConversionVersion LATEST = V3;
+
+    private static final ScopedValue<ConversionVersion> CURRENT = ScopedValue.newInstance();
+
+    /** Returns the version of the enclosing {@link #callInScope}, or else {@link #LATEST}. */
+    public static ConversionVersion getCurrent() {
+        return CURRENT.orElse(LATEST);
+    }
+
+    /** Calls {@code action}, which then prints and parses values by the rules of this version. */
+    public <T extends @Nullable Object> T callInScope(Supplier<T> action) {
+        return this == getCurrent()
+                ? action.get()
+                : ScopedValue.where(CURRENT, this).call(action::get);
+    }
 
     public boolean isAtLeast(ConversionVersion other) {
         return compareTo(other) >= 0;

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.quorate.schema.codec.ValueCodec;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The versioned binary format of table and database definitions. The version also covers the row and key formats. */
 public final class DefinitionCodec {
@@ -12,6 +13,9 @@ public final class DefinitionCodec {
 
     /** Adds SET columns, generated columns, CHECK constraints and undeclared primary keys. It is written only for a table that needs it, so release 0.1.0 can read every other. */
     private static final int EXTENDED_TABLE_FORMAT_VERSION = 2;
+
+    /** Adds the version of each stored expression. It is written only for a table with one of group version 3. */
+    private static final int VERSIONED_EXPRESSION_FORMAT_VERSION = 3;
 
     private static final int NO_DEFAULT = 0;
     private static final int CONSTANT_DEFAULT = 1;
@@ -43,53 +47,71 @@ public final class DefinitionCodec {
                         .anyMatch(column -> column.type().kind() == TypeKind.SET || column.isGenerated());
     }
 
+    private static int selectFormatVersion(TableDefinition table) {
+        if (Stream.concat(
+                        table.columns().stream().flatMap(column -> column.findExpression().stream()),
+                        table.checks().stream().map(CheckConstraint::condition))
+                .anyMatch(expression -> expression.version() != ConversionVersion.V2)) {
+            return VERSIONED_EXPRESSION_FORMAT_VERSION;
+        }
+        return needsExtendedFormat(table) ? EXTENDED_TABLE_FORMAT_VERSION : FORMAT_VERSION;
+    }
+
     public static void writeTable(TableDefinition table, ByteWriter output) {
-        boolean isExtended = needsExtendedFormat(table);
-        output.writeByte(isExtended ? EXTENDED_TABLE_FORMAT_VERSION : FORMAT_VERSION);
+        int version = selectFormatVersion(table);
+        output.writeByte(version);
         output.writeVarLong(table.id());
         output.writeString(table.database());
         output.writeString(table.name());
-        output.writeList(table.columns(), column -> writeColumn(column, output));
+        output.writeList(table.columns(), column -> writeColumn(column, version, output));
         output.writeList(table.indexes(), index -> writeIndex(index, output));
         output.writeVarInt(table.nextColumnId());
         output.writeVarInt(table.collation().getId());
         output.writeString(table.comment());
-        if (isExtended) {
-            output.writeList(table.checks(), check -> writeCheck(check, output));
+        if (version != FORMAT_VERSION) {
+            output.writeList(table.checks(), check -> writeCheck(check, version, output));
         }
     }
 
     public static TableDefinition readTable(ByteReader input) {
-        int version = input.checkFormatVersion("table definition", EXTENDED_TABLE_FORMAT_VERSION);
+        int version = input.checkFormatVersion("table definition", VERSIONED_EXPRESSION_FORMAT_VERSION);
         return new TableDefinition(
                 input.readVarLong(),
                 input.readString(),
                 input.readString(),
-                input.readList(() -> readColumn(input)),
+                input.readList(() -> readColumn(version, input)),
                 readIndexes(input),
                 input.readVarInt(),
                 readCollation(input),
                 input.readString(),
-                version == FORMAT_VERSION ? List.of() : input.readList(() -> readCheck(input)));
+                version == FORMAT_VERSION ? List.of() : input.readList(() -> readCheck(version, input)));
     }
 
-    private static void writeCheck(CheckConstraint check, ByteWriter output) {
+    private static void writeCheck(CheckConstraint check, int version, ByteWriter output) {
         output.writeString(check.name());
-        writeExpression(check.condition(), output);
+        writeExpression(check.condition(), version, output);
         output.writeBoolean(check.enforced());
     }
 
-    private static CheckConstraint readCheck(ByteReader input) {
-        return new CheckConstraint(input.readString(), readExpression(input), input.readBoolean());
+    private static CheckConstraint readCheck(int version, ByteReader input) {
+        return new CheckConstraint(input.readString(), readExpression(version, input), input.readBoolean());
     }
 
-    private static void writeExpression(StoredExpression expression, ByteWriter output) {
+    private static void writeExpression(StoredExpression expression, int version, ByteWriter output) {
         output.writeString(expression.text());
         output.writeList(expression.columnIds(), output::writeVarInt);
+        if (version >= VERSIONED_EXPRESSION_FORMAT_VERSION) {
+            output.writeString(expression.version().name());
+        }
     }
 
-    private static StoredExpression readExpression(ByteReader input) {
-        return new StoredExpression(input.readString(), input.readList(input::readVarInt));
+    private static StoredExpression readExpression(int version, ByteReader input) {
+        return new StoredExpression(
+                input.readString(),
+                input.readList(input::readVarInt),
+                version >= VERSIONED_EXPRESSION_FORMAT_VERSION
+                        ? ConversionVersion.valueOf(input.readString())
+                        : ConversionVersion.V2);
     }
 
     private static void writeIndex(IndexDefinition index, ByteWriter output) {
@@ -123,7 +145,7 @@ public final class DefinitionCodec {
                 input.readString());
     }
 
-    private static void writeColumn(Column column, ByteWriter output) {
+    private static void writeColumn(Column column, int version, ByteWriter output) {
         writeType(column.type(), output);
         output.writeVarInt(column.id());
         output.writeString(column.name());
@@ -140,7 +162,7 @@ public final class DefinitionCodec {
             }
             case ColumnDefault.Generated generated -> {
                 output.writeByte(GENERATED_DEFAULT);
-                writeExpression(generated.expression(), output);
+                writeExpression(generated.expression(), version, output);
                 output.writeBoolean(generated.stored());
             }
             case ColumnDefault.Call call -> {
@@ -158,20 +180,20 @@ public final class DefinitionCodec {
         ValueCodec.writeValue(column.type(), column.initialValue(), output);
     }
 
-    private static Column readColumn(ByteReader input) {
+    private static Column readColumn(int version, ByteReader input) {
         ColumnType type = readType(input);
         return new Column(
                 input.readVarInt(),
                 input.readString(),
                 type,
                 input.readBoolean(),
-                readDefault(type, input),
+                readDefault(type, version, input),
                 input.readBoolean(),
                 input.readString(),
                 ValueCodec.readValue(type, input));
     }
 
-    private static ColumnDefault readDefault(ColumnType type, ByteReader input) {
+    private static ColumnDefault readDefault(ColumnType type, int version, ByteReader input) {
         int tag = input.readByte();
         return switch (tag) {
             case DROPPED_DEFAULT -> new ColumnDefault.Dropped();
@@ -182,7 +204,7 @@ public final class DefinitionCodec {
                 new ColumnDefault.ConstantExpression(input.readString(), ValueCodec.readValue(type, input));
             case CALL_DEFAULT ->
                 new ColumnDefault.Call(ColumnDefault.Function.valueOf(input.readString()), input.readVarInt());
-            case GENERATED_DEFAULT -> new ColumnDefault.Generated(readExpression(input), input.readBoolean());
+            case GENERATED_DEFAULT -> new ColumnDefault.Generated(readExpression(version, input), input.readBoolean());
             case CONSTANT_DEFAULT -> new ColumnDefault.Constant(requireNonNull(ValueCodec.readValue(type, input)));
             default -> throw new IllegalArgumentException("unknown column default: tag=" + tag);
         };

@@ -1,6 +1,7 @@
 package io.quorate.store;
 
 import io.quorate.schema.ByteWriter;
+import io.quorate.schema.ConversionVersion;
 import io.quorate.schema.DefinitionCodec;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
@@ -47,6 +48,11 @@ public enum GroupVersion {
     /** Release 0.1.0 cannot migrate a table whose files, received in a snapshot, have partitioned index blocks. */
     public boolean allowsPartitionedIndexes() {
         return isAtLeast(V2);
+    }
+
+    /** Returns the version of a generated column or CHECK constraint that is defined at this group version. */
+    public ConversionVersion getExpressionVersion() {
+        return isAtLeast(V3) ? ConversionVersion.V3 : ConversionVersion.V2;
     }
 
     public boolean isAtLeast(GroupVersion other) {

@@ -5,13 +5,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.quorate.migration.shadow.ShadowPlan;
+import io.quorate.schema.ByteReader;
 import io.quorate.schema.ByteWriter;
 import io.quorate.schema.Collation;
 import io.quorate.schema.ConversionVersion;
+import io.quorate.schema.DefinitionCodec;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.IndexDefinition;
+import io.quorate.schema.RowExpressions;
 import io.quorate.schema.RowNumberColumn;
 import io.quorate.schema.SqlException;
+import io.quorate.schema.StoredExpression;
 import io.quorate.schema.TableDefinition;
 import io.quorate.schema.codec.RowCodec;
 import io.quorate.schema.value.Text;
@@ -86,6 +90,34 @@ class ConversionVersionTest {
                 .containsExactly(1L, Text.of(expectedText), Text.of(expectedText));
         assertThat(plan.mayDamageTable()).isFalse();
         assertThat(plan.needsReplacement(groupVersion)).isEqualTo(groupVersion == GroupVersion.V3);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"TIME, 0 1", "DATE, '20200102 '", "INT, '\n1'"})
+    void readsWhiteSpaceAsTheOldestReleaseOfTheGroupDoes(String type, String text) {
+        MigrationPlan plan = planChange(createTable("id INT PRIMARY KEY, s VARCHAR(20)"), "MODIFY s " + type);
+
+        assertThat(convertRow(plan, ConversionVersion.V2, 1L, Text.of(text))[1]).isNotNull();
+        assertThatThrownBy(() -> convertRow(plan, ConversionVersion.V3, 1L, Text.of(text)))
+                .hasMessageContaining("Incorrect");
+    }
+
+    @Test
+    void givesOnlyNewExpressionsTheVersionOfTheGroup() {
+        TableDefinition source = createTable("d DATE PRIMARY KEY, a INT AS (YEAR(d) - 1), CHECK (YEAR(d) > 1)");
+        TableDefinition target = DdlParser.parseAlterTable(
+                        "ALTER TABLE t MODIFY a BIGINT AS (YEAR(d) - 1), ADD b INT AS (YEAR(d) - 1), ADD CHECK (YEAR(d) > 2)",
+                        "test")
+                .planChange(source, Instant.EPOCH, ZoneOffset.UTC, ConversionVersion.V3)
+                .target();
+        ByteWriter encoded = new ByteWriter();
+        DefinitionCodec.writeTable(target, encoded);
+
+        assertThat(RowExpressions.of(DefinitionCodec.readTable(new ByteReader(encoded.toByteArray())))
+                        .listExpressions())
+                .extracting(StoredExpression::version)
+                .containsExactly(
+                        ConversionVersion.V2, ConversionVersion.V3, ConversionVersion.V2, ConversionVersion.V3);
     }
 
     @Test

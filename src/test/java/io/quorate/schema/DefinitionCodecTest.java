@@ -35,7 +35,7 @@ class DefinitionCodecTest {
 
     @Test
     void refusesNewerFormatVersion() {
-        assertThatThrownBy(() -> DefinitionCodec.readTable(new ByteReader(new byte[] {3})))
-                .hasMessageContaining("format version=3, newest supported version=2");
+        assertThatThrownBy(() -> DefinitionCodec.readTable(new ByteReader(new byte[] {4})))
+                .hasMessageContaining("format version=4, newest supported version=3");
     }
 }

@@ -230,8 +230,7 @@ class MysqlDifferenceTest extends EngineTestBase {
         first.executeAll("SET @u = 1.50");
         String reply = first.execute("SELECT " + expression + " FROM t WHERE id = 1");
 
-        ExpectedFailure.assertStillFails(
-                "bug-derived-numeric-types", () -> assertThat(reply).isEqualTo(expectedReply));
+        assertThat(reply).isEqualTo(expectedReply);
     }
 
     @Test
@@ -268,8 +267,16 @@ class MysqlDifferenceTest extends EngineTestBase {
                 "INSERT INTO u (n) VALUES (1)");
         String reply = first.execute(statement);
 
+        assertThat(reply).isEqualTo(expectedReply);
+    }
+
+    @Test
+    void storesTimeOfDateWithZeroDay() {
+        first.executeAll("CREATE TABLE u (elapsed TIME)");
+        String reply = first.execute("INSERT INTO u VALUES ('20200100T030005')");
+
         ExpectedFailure.assertStillFails(
-                "bug-control-characters-in-values", () -> assertThat(reply).isEqualTo(expectedReply));
+                "bug-control-characters-in-values", () -> assertThat(reply).isEqualTo("ok 1"));
     }
 
     /** Returns a session with the state of {@code first}, as a router restores it. */

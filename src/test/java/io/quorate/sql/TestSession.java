@@ -117,9 +117,9 @@ public final class TestSession {
                     .collect(Collectors.joining("|")));
         }
 
-        /** As in MySQL, IF and CASE show the selected value with its own scale. */
+        /** As in MySQL, IF, CASE and a user variable show a value with its own scale. */
         private static boolean hasValidScale(BigDecimal value, ResultColumn column) {
-            return column.name().matches("(CASE |IF *\\().*")
+            return column.name().matches("(CASE |IF *\\().*|@(\\w+|'[^']*')( *:=.*)?")
                     ? value.scale() <= column.type().scale()
                     : value.scale() == column.type().scale();
         }

@@ -9,6 +9,7 @@ import io.quorate.migration.MigrationSpec;
 import io.quorate.migration.Migrations;
 import io.quorate.migration.Stage;
 import io.quorate.replication.Member;
+import io.quorate.schema.ConversionVersion;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.RowNumberColumn;
@@ -112,7 +113,8 @@ final class MigrationPlanner {
                             .formatted(spec.database(), spec.table(), spec.id(), source.getQualifiedName()));
         }
         AlterTable alter = DdlParser.parseAlterTable(spec.statement(), spec.defaultDatabase());
-        AlterPlan plan = alter.planChange(RowNumberColumn.removeFrom(source), time, spec.zone());
+        ConversionVersion expressionVersion = store.getGroupVersion().getExpressionVersion();
+        AlterPlan plan = alter.planChange(RowNumberColumn.removeFrom(source), time, spec.zone(), expressionVersion);
         checkDatabase(plan.target().database(), spec);
         checkNameIsAvailable(catalog, plan.target());
         checkConstraintNames(source, plan.target());
@@ -122,7 +124,8 @@ final class MigrationPlanner {
         if (addsAutoIncrement || needsNumberedRowIds(change)) {
             TableDefinition numbered = RowNumberColumn.addTo(source, spec.id());
             // Other new columns must not get the id of the row number column.
-            TableDefinition target = alter.planChange(RowNumberColumn.removeFrom(numbered), time, spec.zone())
+            TableDefinition target = alter.planChange(
+                            RowNumberColumn.removeFrom(numbered), time, spec.zone(), expressionVersion)
                     .target();
             return new MigrationPlan(
                     layoutVersion,

@@ -11,7 +11,6 @@ import io.quorate.schema.RowNumberColumn;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.TableDefinition;
 import io.quorate.schema.value.ColumnConversion;
-import io.quorate.schema.value.ValueFormat;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
@@ -213,20 +212,19 @@ public final class RowConverter {
     }
 
     private void convertValue(ConvertValue convert, ByteWriter output) {
-        if (version == ConversionVersion.V1) {
-            ValueFormat.runWithVersion1Format(() -> writeConvertedValue(convert, output));
-        } else {
-            writeConvertedValue(convert, output);
-        }
+        ValueCodec.writeValue(
+                convert.target.type(),
+                version.<@Nullable Object>callInScope(() -> readConvertedValue(convert)),
+                output);
     }
 
-    private void writeConvertedValue(ConvertValue convert, ByteWriter output) {
+    private @Nullable Object readConvertedValue(ConvertValue convert) {
         Object value = row.readValue(convert.source);
         Object converted = ColumnConversion.convertValue(value, convert.source.type(), convert.target, zone);
         if (changeHandler != null && value != null && converted != null && !isReversible(convert, value, converted)) {
             changeHandler.accept(new ValueChange(convert.source, convert.target, value, converted));
         }
-        ValueCodec.writeValue(convert.target.type(), converted, output);
+        return converted;
     }
 
     private boolean isReversible(ConvertValue convert, Object value, Object converted) {

@@ -68,7 +68,8 @@ final class NumberCoercion {
 
     private static Number coerceStringToInteger(Object value, String text, ColumnType type, CoercionErrors errors) {
         // MySQL accepts an exponent without digits here, and only here.
-        NumericText parsed = NumericText.parse(EMPTY_EXPONENT.matcher(text).find() ? text + "0" : text);
+        NumericText parsed =
+                NumericText.parseForInteger(EMPTY_EXPONENT.matcher(text).find() ? text + "0" : text);
         Number result = fitInteger(parsed.value().setScale(0, RoundingMode.HALF_UP), type, errors::reportOutOfRange);
         if (parsed.status() == NumericText.Status.INVALID) {
             errors.reportIncorrectValue("integer", value);

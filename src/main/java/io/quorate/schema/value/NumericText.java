@@ -2,6 +2,7 @@ package io.quorate.schema.value;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.quorate.schema.ConversionVersion;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.regex.Matcher;
@@ -24,6 +25,8 @@ public record NumericText(BigDecimal value, Status status) {
 
     private static final Pattern NEGATIVE_NUMBER = Pattern.compile("\\s*+-\\.?\\d");
 
+    private static final Pattern LEADING_LINE_BREAK = Pattern.compile("[ \\t]*+\\s");
+
     // Both limits are far beyond the range and precision of every type. They bound the cost of arithmetic on the value.
     private static final int MAX_DIGITS = 800;
     private static final int MAX_SCALE = 1_200;
@@ -31,6 +34,21 @@ public record NumericText(BigDecimal value, Status status) {
     /** Returns {@code value}, which was parsed from {@code text}, as a double that keeps the sign of a zero. */
     public static double toDouble(BigDecimal value, String text) {
         return value.signum() == 0 && NEGATIVE_NUMBER.matcher(text).lookingAt() ? -0.0 : value.doubleValue();
+    }
+
+    /** Like {@link #parse}, for an integer, before which MySQL skips only spaces and tabs. */
+    public static NumericText parseForInteger(String text) {
+        return LEADING_LINE_BREAK.matcher(text).lookingAt()
+                        && ConversionVersion.getCurrent().isAtLeast(ConversionVersion.V3)
+                ? new NumericText(BigDecimal.ZERO, Status.INVALID)
+                : parse(text);
+    }
+
+    /** Returns whether {@code text} has only white space. */
+    public static boolean isBlank(String text) {
+        return ConversionVersion.getCurrent().isAtLeast(ConversionVersion.V3)
+                ? text.chars().allMatch(StringCoercion::isWhitespace)
+                : text.isBlank();
     }
 
     public static NumericText parse(String text) {

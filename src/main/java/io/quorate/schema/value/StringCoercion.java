@@ -91,7 +91,7 @@ final class StringCoercion {
         return new Text(output.toByteArray());
     }
 
-    private static boolean isWhitespace(byte character) {
+    static boolean isWhitespace(int character) {
         return character == ' ' || (character >= '\t' && character <= '\r');
     }
 

@@ -3,7 +3,9 @@ package io.quorate.schema.value;
 import static java.util.Objects.requireNonNullElse;
 
 import io.quorate.schema.ColumnType;
+import io.quorate.schema.ConversionVersion;
 import io.quorate.schema.SqlException;
+import io.quorate.schema.value.TemporalScanner.Prefix;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.Duration;
@@ -14,13 +16,15 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.temporal.Temporal;
 import java.time.zone.ZoneOffsetTransition;
-import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** MySQL's conversions to and from dates and times. A zero date, or one with a zero month or day, is invalid. */
+/**
+ * MySQL's conversions to and from dates and times. A zero date, or one with a zero month or day, is invalid. Before
+ * {@link ConversionVersion#V3}, strings are read with the patterns of this class instead of {@link TemporalScanner}.
+ */
 public final class Temporals {
     public static final Duration MAX_TIME = Duration.ofHours(839).minusSeconds(1);
     public static final int MAX_YEAR = 9999;
@@ -30,11 +34,8 @@ public final class Temporals {
                     + "(?:(?:T|[\\s\\p{Punct}]++)(\\d{1,4}+)(?:\\p{Punct}++(\\d{1,4}+)(?:\\p{Punct}++(\\d{1,4}+)(?:\\.(\\d*+))?)?)?)?");
     private static final Pattern DATE_TIME_BEFORE_LETTERS =
             Pattern.compile(DELIMITED_DATE_TIME.pattern() + " ?\\p{Alpha}++");
-    private static final Pattern DATE_TIME_BEFORE_TEXT =
-            Pattern.compile(DELIMITED_DATE_TIME.pattern() + "(?s)[\\s\\p{Alpha}].*");
-    private static final int SECOND_GROUP = 6;
-    private static final Pattern DATE_TIME_WITH_OFFSET = Pattern.compile(
-            "(.{8,10}[ T]\\d\\d?:\\d\\d:\\d\\d(?:\\.\\d*+)?)((?!-00:00)[-+](?:0\\d|1[0-3]):[0-5]\\d|\\+14:00)");
+    private static final Pattern DATE_TIME_WITH_OFFSET =
+            Pattern.compile("(.{8,10}[ T]\\d\\d?:\\d\\d:\\d\\d(?:\\.\\d*+)?)(" + TemporalScanner.OFFSET + ")");
     private static final String COMPACT_FIELDS =
             "(\\d\\d)(\\d\\d?+)T?(\\d\\d?+)?(\\d\\d?+)?(?:(\\d\\d?+)(?:\\.(\\d*+))?)?";
     private static final Pattern COMPACT_DATE_TIME = Pattern.compile("(\\d{4})" + COMPACT_FIELDS);
@@ -45,7 +46,7 @@ public final class Temporals {
     private static final Pattern COMPACT_TIME = Pattern.compile("-?(?:\\d{1,9}(?:\\.\\d*+)?|\\.\\d++)");
 
     /** A string of this length or more is first read as a date and time where a time is expected. */
-    private static final int MIN_DATE_TIME_LENGTH = 12;
+    static final int MIN_DATE_TIME_LENGTH = 12;
 
     private static final BigDecimal MIN_DATE_TIME_NUMBER = BigDecimal.valueOf(10_000_000_000L);
     private static final BigDecimal MAX_DATE_TIME_NUMBER = BigDecimal.valueOf(99_999_999_999_999L);
@@ -69,38 +70,57 @@ public final class Temporals {
 
     /** Converts a date and time that ends with an offset, such as +02:00, to {@code zone}. */
     private static @Nullable LocalDateTime parseDateTimeInZone(String text, ZoneId zone) {
-        LocalDateTime dateTime = parseDateTime(text);
-        if (dateTime != null) {
-            return dateTime;
+        Prefix<LocalDateTime> prefix = scanDateTime(text);
+        return prefix != null && prefix.isComplete() ? applyOffset(prefix, zone) : null;
+    }
+
+    private static LocalDateTime applyOffset(Prefix<LocalDateTime> prefix, ZoneId zone) {
+        ZoneOffset offset = prefix.offset();
+        return offset == null
+                ? prefix.value()
+                : LocalDateTime.ofInstant(prefix.value().toInstant(offset), zone);
+    }
+
+    private static boolean usesScanner() {
+        return ConversionVersion.getCurrent().isAtLeast(ConversionVersion.V3);
+    }
+
+    private static @Nullable Prefix<LocalDateTime> scanDateTime(String text) {
+        if (usesScanner()) {
+            return TemporalScanner.scanDateTime(text);
+        }
+        LocalDateTime whole = buildDateTime(matchDateTime(text.strip()));
+        if (whole != null) {
+            return new Prefix<>(whole, true, null);
         }
         Matcher parts = DATE_TIME_WITH_OFFSET.matcher(text);
-        LocalDateTime local = parts.matches() ? parseDateTime(parts.group(1)) : null;
-        return local == null ? null : LocalDateTime.ofInstant(local.toInstant(ZoneOffset.of(parts.group(2))), zone);
+        LocalDateTime local =
+                parts.matches() ? buildDateTime(matchDateTime(parts.group(1).strip())) : null;
+        if (local != null) {
+            return new Prefix<>(local, true, ZoneOffset.of(parts.group(2)));
+        }
+        Matcher fields = DATE_TIME_BEFORE_LETTERS.matcher(text.strip());
+        LocalDateTime beforeLetters = fields.matches() ? buildDateTime(fields) : null;
+        return beforeLetters == null ? null : new Prefix<>(beforeLetters, false, null);
     }
 
     /** Returns whether {@code text} is a date and time that ends with an offset. */
     public static boolean hasOffset(String text) {
-        return DATE_TIME_WITH_OFFSET.matcher(text).matches();
+        Prefix<LocalDateTime> prefix = scanDateTime(text);
+        return (prefix != null && prefix.offset() != null)
+                || DATE_TIME_WITH_OFFSET.matcher(text).matches();
     }
 
     /** Returns whether {@code text} is a date and time that ends with an offset which changes it in {@code zone}. */
     public static boolean hasOtherOffset(String text, ZoneId zone) {
-        Matcher parts = DATE_TIME_WITH_OFFSET.matcher(text);
-        return parts.matches() && !Objects.equals(parseDateTime(parts.group(1)), parseDateTimeInZone(text, zone));
+        Prefix<LocalDateTime> prefix = scanDateTime(text);
+        return prefix != null && !prefix.value().equals(applyOffset(prefix, zone));
     }
 
-    /**
-     * Parses a delimited date with an optional time that letters follow, or returns null if {@code text} is not one.
-     */
-    public static @Nullable LocalDateTime parseDateTimeBeforeLetters(String text) {
-        Matcher fields = DATE_TIME_BEFORE_LETTERS.matcher(text.strip());
-        return fields.matches() ? buildDateTime(fields) : null;
-    }
-
-    /** Parses a date and time with seconds that a space or letter and any text follow, such as " +0000 UTC", or returns null. */
+    /** Parses the date and optional time that other text follows, such as " +0000 UTC", or returns null. */
     public static @Nullable LocalDateTime parseDateTimeBeforeText(String text) {
-        Matcher fields = DATE_TIME_BEFORE_TEXT.matcher(text.strip());
-        return fields.matches() && fields.group(SECOND_GROUP) != null ? buildDateTime(fields) : null;
+        Prefix<LocalDateTime> prefix = scanDateTime(text);
+        return prefix == null ? null : prefix.value();
     }
 
     /** Returns the first instant whose time in {@code zone} is not before {@code dateTime}, which a transition can skip. */
@@ -126,9 +146,9 @@ public final class Temporals {
 
     /** Throws error 1235 if MySQL might read a prefix of {@code invalidValue} as a time. */
     public static void refusePartialTime(Object invalidValue) {
-        String text = ValueFormat.format(invalidValue, 0, ZoneOffset.UTC).strip();
-        Matcher fields = DELIMITED_TIME.matcher(text);
-        if (fields.find() && !fields.matches()) {
+        String text = ValueFormat.format(invalidValue, 0, ZoneOffset.UTC);
+        Matcher fields = DELIMITED_TIME.matcher(text.strip());
+        if ((fields.find() && !fields.matches()) || (usesScanner() && TemporalScanner.scanTime(text) != null)) {
             throw SqlException.unsupported(
                     "reading a prefix of " + ValueFormat.describeValue(invalidValue, 0) + " as a time");
         }
@@ -145,8 +165,8 @@ public final class Temporals {
 
     /** Parses a date with an optional time, or returns null if {@code text} is not one. */
     public static @Nullable LocalDateTime parseDateTime(String text) {
-        Matcher fields = matchDateTime(text.strip());
-        return fields == null ? null : buildDateTime(fields);
+        Prefix<LocalDateTime> prefix = scanDateTime(text);
+        return prefix != null && prefix.isWholeLocalValue() ? prefix.value() : null;
     }
 
     /** Throws error 1235 for a {@code text} such as "127.5", in which MySQL finds the date 2012-07-05. */
@@ -172,7 +192,10 @@ public final class Temporals {
         return twoDigitYear + (twoDigitYear < 70 ? 2000 : 1900);
     }
 
-    private static @Nullable LocalDateTime buildDateTime(Matcher fields) {
+    private static @Nullable LocalDateTime buildDateTime(@Nullable Matcher fields) {
+        if (fields == null) {
+            return null;
+        }
         int year = parseField(fields, 1);
         if (fields.group(1).length() == 2) {
             year = addCentury(year);
@@ -193,6 +216,10 @@ public final class Temporals {
 
     /** Parses a time, which can exceed {@link #MAX_TIME}, or returns null if {@code text} is not one. */
     public static @Nullable Duration parseTime(String text) {
+        if (usesScanner()) {
+            Prefix<Duration> prefix = TemporalScanner.scanTime(text);
+            return prefix != null && prefix.isWholeLocalValue() ? prefix.value() : null;
+        }
         String stripped = text.strip();
         Matcher dateTime = stripped.length() < MIN_DATE_TIME_LENGTH ? null : matchDateTime(stripped);
         if (dateTime != null && (stripped.contains(" ") || !dateTime.pattern().equals(DELIMITED_DATE_TIME))) {
@@ -264,7 +291,7 @@ public final class Temporals {
                 number.signum() < 0, digits / 10_000, digits / 100 % 100, digits % 100, getFractionNanos(number.abs()));
     }
 
-    private static @Nullable Duration buildTime(boolean negative, long hours, long minutes, long seconds, long nanos) {
+    static @Nullable Duration buildTime(boolean negative, long hours, long minutes, long seconds, long nanos) {
         if (minutes > 59 || seconds > 59) {
             return null;
         }
@@ -272,7 +299,7 @@ public final class Temporals {
         return negative ? time.negated() : time;
     }
 
-    private static @Nullable Duration getTimeOfDay(@Nullable LocalDateTime dateTime) {
+    static @Nullable Duration getTimeOfDay(@Nullable LocalDateTime dateTime) {
         return dateTime == null ? null : Duration.ofNanos(dateTime.toLocalTime().toNanoOfDay());
     }
 

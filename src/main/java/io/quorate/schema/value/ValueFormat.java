@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.quorate.schema.ColumnType;
+import io.quorate.schema.ConversionVersion;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
@@ -26,8 +27,6 @@ public final class ValueFormat {
     static final int MAX_FLOAT_LENGTH = 12;
     static final int MAX_COMPUTED_DOUBLE_LENGTH = 22;
     private static final int MAX_COLUMN_DOUBLE_LENGTH = 24;
-
-    private static final ScopedValue<Boolean> KEEPS_TWO_DIGITS = ScopedValue.newInstance();
 
     private ValueFormat() {}
 
@@ -126,15 +125,10 @@ public final class ValueFormat {
         return excessLength <= 0 ? scientific : formatScientific(roundDigits(value, digits.precision() - excessLength));
     }
 
-    /** Runs {@code action} with the format of {@link io.quorate.schema.ConversionVersion#V1}. */
-    public static void runWithVersion1Format(Runnable action) {
-        ScopedValue.where(KEEPS_TWO_DIGITS, true).run(action);
-    }
-
     /** Java prints at least two digits, although one can identify a subnormal number. */
     private static BigDecimal findShortestDigits(double value) {
         return Math.abs(value) < Double.MIN_NORMAL
-                        && !KEEPS_TWO_DIGITS.isBound()
+                        && ConversionVersion.getCurrent() != ConversionVersion.V1
                         && roundDigits(value, 1).doubleValue() == value
                 ? roundDigits(value, 1)
                 : BigDecimal.valueOf(value);

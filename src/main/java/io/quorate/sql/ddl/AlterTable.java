@@ -4,6 +4,7 @@ import io.quorate.schema.Collation;
 import io.quorate.schema.Column;
 import io.quorate.schema.ColumnChange;
 import io.quorate.schema.ColumnDefault;
+import io.quorate.schema.ConversionVersion;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.RowExpressions;
@@ -15,6 +16,7 @@ import io.quorate.schema.TypeKind;
 import io.quorate.schema.value.Coercion;
 import io.quorate.schema.value.ColumnConversion;
 import io.quorate.schema.value.Temporals;
+import io.quorate.sql.stored.ExpressionVersions;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.List;
@@ -35,13 +37,19 @@ public record AlterTable(TableName table, TableClauses clauses) implements DdlSt
         return clauses.resolveName(table);
     }
 
+    /** Predicts the layout, with new expressions of the oldest version. */
+    public AlterPlan planChange(TableDefinition source, Instant now, ZoneId zone) {
+        return planChange(source, now, zone, ConversionVersion.V2);
+    }
+
     /**
      * Applies the statement to {@code source}. The result depends only on the arguments.
      *
      * @param now the value, in existing rows, of an added column with DEFAULT CURRENT_TIMESTAMP
      * @param zone the time zone of TIMESTAMP defaults and of {@code now}
+     * @param expressionVersion the version of new generated columns and CHECK constraints
      */
-    public AlterPlan planChange(TableDefinition source, Instant now, ZoneId zone) {
+    public AlterPlan planChange(TableDefinition source, Instant now, ZoneId zone, ConversionVersion expressionVersion) {
         clauses.findOtherEngine().ifPresent(engine -> {
             throw SqlException.unsupported("ENGINE=" + engine);
         });
@@ -65,10 +73,15 @@ public record AlterTable(TableName table, TableClauses clauses) implements DdlSt
         List<Column> completedColumns = TableValidator.completeTable(edited, clauses).columns().stream()
                 .map(column -> assignInitialValue(source, column, now, zone))
                 .toList();
+        TableDefinition checked = CheckListEditor.alterChecks(source, edited.withColumns(completedColumns), clauses);
         TableDefinition target = new TableChange(
-                        source, CheckListEditor.alterChecks(source, edited.withColumns(completedColumns), clauses))
+                        source, ExpressionVersions.assignVersion(checked, source, expressionVersion))
                 .planTarget(clauses.contains(TableClause.ForceRewrite.class)
                         || clauses.contains(TableClause.SetEngine.class));
+        // A table of an earlier release can already have such a key.
+        if (TableValidator.hasInvisibleCandidateKey(target) && !TableValidator.hasInvisibleCandidateKey(source)) {
+            throw TableValidator.createInvisibleKeyError();
+        }
         if (clauses.contains(TableClause.RequireInstant.class)
                 && target.indexes().stream().anyMatch(index -> index.keyspaceId() == IndexDefinition.UNASSIGNED)) {
             throw RowExpressions.ofChange(source, target).generatedColumns().stream()

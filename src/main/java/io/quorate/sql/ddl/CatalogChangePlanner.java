@@ -9,6 +9,7 @@ import io.quorate.schema.SqlException;
 import io.quorate.schema.TableDefinition;
 import io.quorate.sql.SqlMode;
 import io.quorate.sql.StatementContext;
+import io.quorate.sql.stored.ExpressionVersions;
 import io.quorate.store.GroupVersion;
 import io.quorate.store.catalog.Catalog;
 import io.quorate.store.catalog.CatalogChange;
@@ -113,7 +114,7 @@ final class CatalogChangePlanner {
             TableDefinition table = create.buildDefinition(
                     catalog.getDatabase(create.table().database()).collation(), context.getTimeZone());
             groupVersion.checkTable(table);
-            return table;
+            return ExpressionVersions.assignVersion(table, null, groupVersion.getExpressionVersion());
         } catch (SqlException e) {
             throw !context.isStrictMode() && STRICT_MODE_ERRORS.contains(e.getCode())
                     ? SqlException.unsupported("a definition that is invalid in strict mode: " + e.getMessage())

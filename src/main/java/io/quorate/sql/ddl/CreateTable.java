@@ -36,6 +36,9 @@ public record CreateTable(TableName table, boolean ifNotExists, TableClauses cla
                         collation,
                         clauses.resolveComment("")),
                 clauses);
+        if (TableValidator.hasInvisibleCandidateKey(definition)) {
+            throw TableValidator.createInvisibleKeyError();
+        }
         return CheckListEditor.createChecks(definition, clauses);
     }
 

@@ -102,7 +102,7 @@ final class DefaultParser {
         boolean negative = cursor.acceptKeywords("-");
         boolean parenthesized = negative && cursor.acceptKeywords("(");
         Token token = cursor.peekToken(0);
-        if (!negative && token.value() instanceof Node.HexLiteral(Binary bytes)) {
+        if (!negative && token.value() instanceof Node.HexLiteral(Binary bytes, boolean _)) {
             cursor.readToken();
             return Optional.of(new DefaultClause.HexExpression(bytes));
         }

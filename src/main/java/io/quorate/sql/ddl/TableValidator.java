@@ -6,6 +6,7 @@ import io.quorate.schema.ErrorCode;
 import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.IndexPart;
 import io.quorate.schema.RowExpressions;
+import io.quorate.schema.RowIdColumn;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.TableDefinition;
 import io.quorate.schema.TypeKind;
@@ -96,6 +97,16 @@ final class TableValidator {
             throw SqlException.unsupported("more than " + MAX_EXPRESSION_LENGTH
                     + " characters in the generated columns and CHECK constraints of one table");
         }
+    }
+
+    /** For visibility, MySQL also counts a unique key on prefixes of NOT NULL columns as the primary key. */
+    static boolean hasInvisibleCandidateKey(TableDefinition table) {
+        return RowIdColumn.isIn(table)
+                && table.declaredIndexes().stream()
+                        .filter(index -> index.unique()
+                                && table.getIndexColumns(index).stream().noneMatch(Column::nullable))
+                        .limit(1)
+                        .anyMatch(index -> !index.visible());
     }
 
     static SqlException createInvisibleKeyError() {

@@ -16,6 +16,7 @@ import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,7 @@ public final class Binding {
     private final EvaluationContext context;
     private final boolean usesVersion2Types;
     private final List<TypeGuard> guards = new ArrayList<>();
+    private final List<Consumer<EvaluationContext>> literalChecks = new ArrayList<>();
 
     private final Set<Node> foldedTests = Collections.newSetFromMap(new IdentityHashMap<>(1));
 
@@ -63,6 +65,15 @@ public final class Binding {
         Object value = constant.evaluate(context);
         context.getStatementMemory().addAttemptBytes(MemoryAccount.getStringLength(value));
         return value;
+    }
+
+    /** Adds a check that precedes each execution whose parameters are the literals of a text statement. */
+    public void addLiteralCheck(Consumer<EvaluationContext> check) {
+        literalChecks.add(check);
+    }
+
+    public List<Consumer<EvaluationContext>> getLiteralChecks() {
+        return List.copyOf(literalChecks);
     }
 
     /** Accounts for the memory and work of {@code count} nodes that are about to be added to the plan. */

@@ -311,10 +311,16 @@ public record Comparison(Domain domain, Collation collation, String operation, i
         if (value.equals(0L) || (allowsZeroDate && ZERO_DATE_TEXT.matcher(text).matches())) {
             return ZERO_DATE;
         }
-        throw value instanceof Number
-                        || LIST_OPERATIONS.contains(operation)
-                        || !context.hasSqlMode(SqlMode.NO_ZERO_IN_DATE)
-                ? SqlException.unsupported("comparing a date with " + text + ", which is not a date")
-                : new SqlException(ErrorCode.INCORRECT_VALUE, "Incorrect DATETIME value: '" + text + "'");
+        if (value instanceof Number
+                || LIST_OPERATIONS.contains(operation)
+                || !context.hasSqlMode(SqlMode.NO_ZERO_IN_DATE)) {
+            throw SqlException.unsupported("comparing a date with " + text + ", which is not a date");
+        }
+        String message = "Incorrect DATETIME value: '" + text + "'";
+        if (!context.usesVersion2Results()) {
+            // A write fails on this warning first.
+            context.reportInvalidData(new SqlException(ErrorCode.TRUNCATED_INCORRECT_VALUE, message));
+        }
+        throw new SqlException(ErrorCode.INCORRECT_VALUE, message);
     }
 }

@@ -326,10 +326,7 @@ public final class Conversions {
         LocalDateTime dateTime = Temporals.toDateTime(value, context.getTimeZone());
         if (dateTime == null && value instanceof Text text) {
             Temporals.refusePartlyDelimitedDate(text.toString());
-            dateTime = Temporals.parseDateTimeBeforeLetters(text.toString());
-            if (dateTime == null && !context.usesVersion2Results()) {
-                dateTime = Temporals.parseDateTimeBeforeText(text.toString());
-            }
+            dateTime = Temporals.parseDateTimeBeforeText(text.toString());
             if (dateTime != null) {
                 context.reportInvalidData(createTruncationError("datetime", value));
             }
@@ -401,9 +398,24 @@ public final class Conversions {
     public static Expression toDeclaredScale(Expression operand) {
         int scale = operand.type().scale();
         return operand.getKind() == TypeKind.DECIMAL
-                ? operand.mapValue(
-                        operand.type(), (value, _) -> ((BigDecimal) value).setScale(scale, RoundingMode.HALF_UP))
+                ? operand.mapValue(operand.type(), (value, context) -> {
+                    BigDecimal number = (BigDecimal) value;
+                    return number.setScale(
+                            context.usesVersion2Results() ? scale : limitPadding(number, scale), RoundingMode.HALF_UP);
+                })
                 : operand;
+    }
+
+    /** Returns {@code scale} without the zeros for which MySQL has no digit groups after the integer part of {@code number}. */
+    private static int limitPadding(BigDecimal number, int scale) {
+        if (scale <= number.scale()) {
+            return scale;
+        }
+        int integerGroupCount = Math.ceilDiv(number.precision() - number.scale(), Types.DIGIT_GROUP_SIZE);
+        return Math.clamp(
+                (long) (Types.MAX_DIGIT_GROUP_COUNT - integerGroupCount) * Types.DIGIT_GROUP_SIZE,
+                number.scale(),
+                scale);
     }
 
     /** Returns the collation that a user variable takes from {@code operand}, or null for that of the connection. */
@@ -497,7 +509,7 @@ public final class Conversions {
         NumericText number = NumericText.parse(text);
         boolean lacksDecimal = typeName.equals("DECIMAL") && number.status() == NumericText.Status.INVALID;
         if (number.status() != NumericText.Status.COMPLETE
-                && !text.isBlank()
+                && !NumericText.isBlank(text)
                 && (lacksDecimal || reportsTruncation(operand))) {
             context.reportInvalidData(createTruncationError(typeName, value));
         }
@@ -505,12 +517,14 @@ public final class Conversions {
     }
 
     private static Object parseInteger(Expression operand, Object value, EvaluationContext context) {
-        Matcher integer = INTEGER_PREFIX.matcher(new String(getBytes(value), ISO_8859_1));
-        if (!integer.matches() && reportsTruncation(operand)) {
+        String text = new String(getBytes(value), ISO_8859_1);
+        Matcher prefix = INTEGER_PREFIX.matcher(text);
+        NumericText integer = NumericText.parseForInteger(prefix.lookingAt() ? prefix.group() : "");
+        if ((integer.status() == NumericText.Status.INVALID || prefix.end() < text.length())
+                && reportsTruncation(operand)) {
             context.reportInvalidData(createTruncationError("INTEGER", value));
         }
-        return clampInteger(
-                integer.lookingAt() ? NumericText.parse(integer.group()).value() : BigDecimal.ZERO);
+        return clampInteger(integer.value());
     }
 
     private static Object clampInteger(BigDecimal integer) {

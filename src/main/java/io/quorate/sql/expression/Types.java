@@ -24,6 +24,8 @@ public final class Types {
     /** MySQL computes decimals in groups of this many digits. */
     public static final int DIGIT_GROUP_SIZE = 9;
 
+    public static final int MAX_DIGIT_GROUP_COUNT = 9;
+
     private static final int MAX_SCALAR_TEXT_LENGTH = 67;
 
     /** The kinds whose common type with FLOAT is always DOUBLE. */

@@ -6,17 +6,21 @@ import io.quorate.schema.SqlException;
 import io.quorate.schema.TypeKind;
 import io.quorate.schema.value.LongProduct;
 import io.quorate.schema.value.Numbers;
+import io.quorate.sql.expression.Coercibility;
 import io.quorate.sql.expression.Conversions;
 import io.quorate.sql.expression.EvaluationContext;
 import io.quorate.sql.expression.Evaluator;
 import io.quorate.sql.expression.Expression;
 import io.quorate.sql.expression.ResultLimits;
 import io.quorate.sql.expression.Types;
+import io.quorate.sql.parse.ReservedWords;
 import io.quorate.sql.syntax.Node;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.function.DoubleBinaryOperator;
 import java.util.function.IntFunction;
@@ -28,7 +32,10 @@ public final class Arithmetic {
     /** MySQL's default {@code div_precision_increment}. */
     public static final int DIVISION_SCALE_INCREMENT = 4;
 
-    private static final int MAX_DIGIT_GROUP_COUNT = 9;
+    /** The functions whose value is constant in one execution, but unknown to MySQL when it derives types. */
+    private static final Set<String> EXECUTION_FUNCTIONS = ReservedWords.splitWords("""
+            NOW CURRENT_TIMESTAMP LOCALTIME LOCALTIMESTAMP UTC_TIMESTAMP CURDATE CURRENT_DATE UTC_DATE CURTIME CURRENT_TIME
+            UTC_TIME UNIX_TIMESTAMP CONNECTION_ID LAST_INSERT_ID ROW_COUNT FOUND_ROWS USER SESSION_USER SYSTEM_USER CURRENT_USER""");
 
     @FunctionalInterface
     private interface Operation {
@@ -105,7 +112,7 @@ public final class Arithmetic {
     private static BigDecimal addDecimals(BigDecimal left, BigDecimal right) {
         BigDecimal sum = left.add(right);
         if (sum.scale() > Types.DIGIT_GROUP_SIZE
-                && countDigitGroups(left.abs().add(right.abs())) > MAX_DIGIT_GROUP_COUNT) {
+                && countDigitGroups(left.abs().add(right.abs())) > Types.MAX_DIGIT_GROUP_COUNT) {
             throw SqlException.unsupported(
                     "a sum of decimals with " + left.precision() + " and " + right.precision() + " digits");
         }
@@ -115,7 +122,7 @@ public final class Arithmetic {
     /** MySQL discards digits of the factors if their digit groups exceed its buffer. */
     private static BigDecimal multiplyDecimals(BigDecimal left, BigDecimal right) {
         BigDecimal product = left.multiply(right);
-        if (product.scale() > 0 && countDigitGroups(left) + countDigitGroups(right) > MAX_DIGIT_GROUP_COUNT) {
+        if (product.scale() > 0 && countDigitGroups(left) + countDigitGroups(right) > Types.MAX_DIGIT_GROUP_COUNT) {
             throw SqlException.unsupported(
                     "a product of decimals with " + left.precision() + " and " + right.precision() + " digits");
         }
@@ -140,6 +147,25 @@ public final class Arithmetic {
                 });
     }
 
+    /** In integer arithmetic, a bit literal is signed, unlike a hexadecimal one. */
+    private static FunctionCall convertBitLiterals(FunctionCall call) {
+        if (call.getName().equals("/")
+                || !call.getArgument(0).getKind().isInteger()
+                || !call.getArgument(1).getKind().isInteger()) {
+            return call;
+        }
+        List<Expression> operands = new ArrayList<>(call.arguments());
+        for (int index = 0; index < operands.size(); index++) {
+            if (call.syntax().arguments().get(index) instanceof Node.HexLiteral literal && literal.isBitLiteral()) {
+                operands.set(
+                        index,
+                        call.getArgument(index)
+                                .mapValue(ColumnType.BIGINT, (value, _) -> ((Number) value).longValue()));
+            }
+        }
+        return new FunctionCall(call.syntax(), operands, call.binding());
+    }
+
     private static Expression bindOperator(
             FunctionCall call,
             LongBinaryOperator onIntegers,
@@ -148,7 +174,8 @@ public final class Arithmetic {
         String name = call.getName();
         boolean approximate =
                 call.arguments().stream().anyMatch(operand -> operand.getKind().isFloatingPoint());
-        FunctionCall numbers = call.mapArguments(approximate ? Conversions::toNumber : Arithmetic::convertOperand);
+        FunctionCall numbers =
+                convertBitLiterals(call.mapArguments(approximate ? Conversions::toNumber : Arithmetic::convertOperand));
         ColumnType type = findResultType(
                 name, numbers.getArgument(0).type(), numbers.getArgument(1).type());
         IntFunction<Expression> operands = index -> type.kind() == TypeKind.DOUBLE
@@ -207,7 +234,7 @@ public final class Arithmetic {
 
     /** MySQL discards the fractional digits of a quotient that exceed its buffer. */
     private static BigDecimal fitDigitGroups(BigDecimal quotient) {
-        int excessGroupCount = countDigitGroups(quotient) - MAX_DIGIT_GROUP_COUNT;
+        int excessGroupCount = countDigitGroups(quotient) - Types.MAX_DIGIT_GROUP_COUNT;
         return excessGroupCount <= 0
                 ? quotient
                 : quotient.setScale(quotient.scale() - excessGroupCount * Types.DIGIT_GROUP_SIZE, RoundingMode.DOWN);
@@ -266,7 +293,16 @@ public final class Arithmetic {
         if (operand.getKind().isTemporal()) {
             throw SqlException.unsupported(call.getName() + " of a date or time without CAST");
         }
-        return Conversions.toNumber(operand);
+        return operand.coercibility() == Coercibility.HEXADECIMAL
+                        && !call.binding().usesVersion2Types()
+                ? Conversions.toDouble(operand)
+                : Conversions.toNumber(operand);
+    }
+
+    private static boolean dependsOnExecution(Node node) {
+        return node instanceof Node.UserVariable
+                || node instanceof Node.SystemVariable
+                || (node instanceof Node.Call call && EXECUTION_FUNCTIONS.contains(call.name()));
     }
 
     private static Expression bindNegation(FunctionCall call) {
@@ -282,9 +318,7 @@ public final class Arithmetic {
                         && operand.type().unsigned()
                         && (call.binding().usesVersion2Types()
                                 || operand.type().getPrecision() >= ColumnType.BIGINT.getPrecision())
-                        && !call.syntax()
-                                .containsNode(node ->
-                                        node instanceof Node.UserVariable || node instanceof Node.SystemVariable);
+                        && !call.syntax().containsNode(Arithmetic::dependsOnExecution);
         ColumnType type = operand.getKind().isInteger() && !exceedsBigint
                 ? ColumnType.ofComputedInteger(operand.type().getPrecision(), false)
                 : Conversions.toDecimal(operand).type().withUnsigned(false);

@@ -10,6 +10,7 @@ import io.quorate.sql.expression.Evaluator;
 import io.quorate.sql.expression.Expression;
 import io.quorate.sql.expression.SortKeys;
 import io.quorate.sql.expression.Types;
+import io.quorate.sql.syntax.Node;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -191,6 +192,13 @@ final class ConditionalFunctions {
                 .withNullable(true)
                 .withCoercibility(Expression.deriveFrom(List.of(operand), operand.type(), operand.evaluator())
                         .coercibility());
+        if (operand.evaluator() instanceof Evaluator.VariableScale) {
+            if (call.syntax().arguments().getFirst() instanceof Node.Call source
+                    && !source.name().equals(":=")) {
+                throw SqlException.unsupported("NULLIF of an IF or CASE over decimals without CAST");
+            }
+            return result.mapEvaluator(value -> new Evaluator.VariableScale(value, value));
+        }
         if (operand.getKind().isFloatingPoint()) {
             return result.withEvaluator(new Evaluator.SelectedNumber(result.evaluator(), conversion -> {
                 Expression converted = conversion.apply(operand);
@@ -208,9 +216,6 @@ final class ConditionalFunctions {
 
     /** Refuses the operands for which MySQL returns {@code operand} as it has converted it for the comparison. */
     private static void checkNullIfOperands(Expression operand, Expression other) {
-        if (operand.evaluator() instanceof Evaluator.VariableScale) {
-            throw SqlException.unsupported("NULLIF of an IF or CASE over decimals without CAST");
-        }
         TypeKind otherKind = other.getKind();
         boolean convertsText = operand.type().hasCollation()
                 && (otherKind.isBinary() || (operand.constant() && (otherKind.isNumeric() || otherKind.isTemporal())));

@@ -4,6 +4,7 @@ import io.quorate.schema.Collation;
 import io.quorate.schema.ColumnType;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
+import io.quorate.schema.TypeKind;
 import io.quorate.schema.value.Binary;
 import io.quorate.schema.value.Text;
 import io.quorate.sql.expression.Binding;
@@ -14,6 +15,8 @@ import io.quorate.sql.expression.Evaluator;
 import io.quorate.sql.expression.Expression;
 import io.quorate.sql.expression.Types;
 import io.quorate.sql.syntax.Node;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -68,7 +71,7 @@ public final class ExpressionBinder {
         }
         return switch (node) {
             case Node.Literal literal -> bindLiteral(literal);
-            case Node.HexLiteral(Binary value) ->
+            case Node.HexLiteral(Binary value, boolean _) ->
                 Binding.createConstant(
                         Types.inferLiteralType(value, Collation.BINARY),
                         false,
@@ -77,7 +80,8 @@ public final class ExpressionBinder {
             case Node.Parameter(int index) ->
                 binding.bindInput(Coercibility.COERCIBLE, context -> context.getParameter(index));
             case Node.SystemVariable variable -> binding.bindSystemVariable(variable);
-            case Node.UserVariable(String name) -> binding.bindUserVariable(name, assignsVariables);
+            case Node.UserVariable(String name) ->
+                widenDecimalVariable(binding.bindUserVariable(name, assignsVariables));
             case Node.Cast cast ->
                 Casts.bindCast(
                         bindNode(cast.operand()),
@@ -89,6 +93,17 @@ public final class ExpressionBinder {
             case Node.ColumnName _, Node.Aggregate _, Node.ScalarSubquery _, Node.Exists _, Node.InSubquery _ ->
                 resolver.resolveNode(node, this);
         };
+    }
+
+    /** A decimal user variable has the widest type, but is itself shown with the scale of its value. */
+    private static Expression widenDecimalVariable(Expression variable) {
+        if (variable.getKind() != TypeKind.DECIMAL) {
+            return variable;
+        }
+        return Expression.deriveFrom(
+                List.of(variable),
+                ColumnType.ofDecimal(ColumnType.MAX_DECIMAL_PRECISION, ColumnType.MAX_DECIMAL_SCALE),
+                new Evaluator.VariableScale(variable.evaluator(), variable.evaluator()));
     }
 
     private ColumnType applyConnectionCollation(ColumnType type) {
@@ -128,7 +143,7 @@ public final class ExpressionBinder {
         Collation collation = Conversions.findVariableCollation(operand);
         Expression source = Conversions.toVariableValue(operand);
 
-        return binding.markVolatile(source).withEvaluator((row, context) -> {
+        Expression assignment = binding.markVolatile(source).withEvaluator((row, context) -> {
             Object value = source.evaluate(row, context);
             context.getSessionAccess()
                     .setUserVariable(
@@ -138,5 +153,16 @@ public final class ExpressionBinder {
                             hasConnectionCollation);
             return value;
         });
+        return source.getKind() == TypeKind.DECIMAL ? omitPadding(assignment) : assignment;
+    }
+
+    /** An assigned decimal is shown rounded to the scale of its type, but without additional zeros. */
+    private static Expression omitPadding(Expression decimal) {
+        int scale = decimal.type().scale();
+        Expression output = decimal.mapValue(decimal.type(), (value, _) -> {
+            BigDecimal number = (BigDecimal) value;
+            return number.setScale(Math.clamp(number.scale(), 0, scale), RoundingMode.HALF_UP);
+        });
+        return decimal.withEvaluator(new Evaluator.VariableScale(decimal.evaluator(), output.evaluator()));
     }
 }

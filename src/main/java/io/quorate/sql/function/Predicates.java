@@ -2,17 +2,20 @@ package io.quorate.sql.function;
 
 import io.quorate.schema.Collation;
 import io.quorate.schema.ColumnType;
+import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.TypeKind;
 import io.quorate.schema.value.Text;
 import io.quorate.sql.expression.Comparison;
 import io.quorate.sql.expression.Conversions;
+import io.quorate.sql.expression.EvaluationContext;
 import io.quorate.sql.expression.Evaluator;
 import io.quorate.sql.expression.Expression;
 import io.quorate.sql.expression.KeySet;
 import io.quorate.sql.expression.ResultLimits;
 import io.quorate.sql.expression.SortKeys;
 import io.quorate.sql.expression.Types;
+import io.quorate.sql.syntax.Node;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -88,8 +91,25 @@ final class Predicates {
 
     /** As in MySQL, an invalid date literal is an error even if no row needs the comparison with its {@code key}. */
     static void checkDateLiteral(FunctionCall call, int index, Expression key) {
-        if (key.getKind() == TypeKind.DATETIME && call.findLiteral(index) instanceof Text) {
+        if (key.getKind() != TypeKind.DATETIME) {
+            return;
+        }
+        if (call.findLiteral(index) instanceof Text) {
             call.binding().evaluateConstant(key);
+        } else if (call.syntax().arguments().get(index) instanceof Node.Parameter
+                && call.getArgument(index).getKind().isText()) {
+            call.binding().addLiteralCheck(context -> checkExtractedDateLiteral(key, context));
+        }
+    }
+
+    private static void checkExtractedDateLiteral(Expression key, EvaluationContext context) {
+        try {
+            key.evaluate(context);
+        } catch (SqlException e) {
+            // MySQL accepts an unsupported comparison, whose result matters only if a row needs it.
+            if (e.getCode() != ErrorCode.NOT_SUPPORTED) {
+                throw e;
+            }
         }
     }
 

@@ -18,6 +18,7 @@ import io.quorate.schema.value.Binary;
 import io.quorate.schema.value.BitAndYearValues;
 import io.quorate.schema.value.Text;
 import io.quorate.schema.value.ValueFormat;
+import io.quorate.sql.stored.ExpressionVersions;
 import java.time.ZoneId;
 import java.util.stream.Stream;
 
@@ -68,7 +69,9 @@ public final class DefinitionFormatter {
         }
         if (column.defaultValue() instanceof ColumnDefault.Generated generated) {
             output.append(" GENERATED ALWAYS AS (%s) %s"
-                    .formatted(generated.expression().text(), generated.getStorageKeyword()));
+                    .formatted(
+                            ExpressionVersions.formatPortableText(generated.expression()),
+                            generated.getStorageKeyword()));
         }
         if (!column.nullable()) {
             output.append(" NOT NULL");
@@ -140,7 +143,7 @@ public final class DefinitionFormatter {
         return "CONSTRAINT %s CHECK (%s)%s"
                 .formatted(
                         SqlQuoting.quoteIdentifier(check.name()),
-                        check.condition().text(),
+                        ExpressionVersions.formatPortableText(check.condition()),
                         check.enforced() ? "" : " /*!80016 NOT ENFORCED */");
     }
 

@@ -207,7 +207,7 @@ final class Lexer {
                 if ((prefix == 'x' && digits.length() % 2 != 0) || !Literals.hasOnlyDigits(digits, prefix == 'x')) {
                     throw createSyntaxError(text, start, limit);
                 }
-                return setHexValue(Literals.parseDigits(digits, prefix == 'x'));
+                return setHexValue(Literals.parseDigits(digits, prefix == 'x'), prefix == 'b');
             }
             if (prefix == 'n') {
                 return scanIntroducedLiteral(CharacterSet.UTF8MB3);
@@ -246,12 +246,12 @@ final class Lexer {
         return TokenType.TYPED_LITERAL;
     }
 
-    private TokenType setHexValue(Binary bytes) {
+    private TokenType setHexValue(Binary bytes, boolean isBitLiteral) {
         if (bytes.bytes().length > Long.BYTES) {
             value = bytes;
             return TokenType.STRING;
         }
-        value = new Node.HexLiteral(bytes);
+        value = new Node.HexLiteral(bytes, isBitLiteral);
         return TokenType.TYPED_LITERAL;
     }
 
@@ -283,7 +283,7 @@ final class Lexer {
         return (hexadecimal || word.startsWith("0b"))
                         && !digits.isEmpty()
                         && Literals.hasOnlyDigits(digits, hexadecimal)
-                ? setHexValue(Literals.parseDigits(digits, hexadecimal))
+                ? setHexValue(Literals.parseDigits(digits, hexadecimal), !hexadecimal)
                 : TokenType.WORD;
     }
 

@@ -42,7 +42,8 @@ final class GroupConcatenation implements AggregateFunction.Accumulator {
     static AggregateFunction bindCall(
             Node.Aggregate call, List<Expression> arguments, ExpressionBinder binder, Collation collation) {
         List<Expression> strings = arguments.stream()
-                .map(argument -> Conversions.toStringOf(Conversions.toDeclaredScale(argument), collation))
+                .map(argument -> Conversions.toStringOf(
+                        argument.constant() ? argument : Conversions.toDeclaredScale(argument), collation))
                 .toList();
         Ordering ordering = new Ordering(
                 call.orderBy().stream()

@@ -3,10 +3,12 @@ package io.quorate.sql.plan;
 import io.quorate.schema.ColumnType;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
+import io.quorate.schema.TypeKind;
 import io.quorate.sql.expression.Binding;
 import io.quorate.sql.expression.Coercibility;
 import io.quorate.sql.expression.Comparison;
 import io.quorate.sql.expression.Conversions;
+import io.quorate.sql.expression.Evaluator;
 import io.quorate.sql.expression.Expression;
 import io.quorate.sql.expression.KeySet;
 import io.quorate.sql.function.ExpressionBinder;
@@ -42,7 +44,12 @@ final class Subqueries {
         }
         Expression column = Expression.ofColumn(plan.columns().getFirst().type(), true, 0);
         if (!(node instanceof Node.InSubquery in)) {
-            return createExpression(column.type(), constant, plan.rows(), 2, Subqueries::getOnlyValue);
+            Expression scalar = createExpression(column.type(), constant, plan.rows(), 2, Subqueries::getOnlyValue);
+            // MySQL replaces a query without a table by its item, so a decimal variable keeps its own scale.
+            boolean selectsVariable = query.from() == null
+                    && scalar.getKind() == TypeKind.DECIMAL
+                    && query.items().getFirst().expression().containsNode(Node.UserVariable.class::isInstance);
+            return selectsVariable ? scalar.mapEvaluator(value -> new Evaluator.VariableScale(value, value)) : scalar;
         }
         Expression operand = binder.bindNode(in.operand());
         Comparison comparison = Comparison.of(List.of(operand, column), "=");

@@ -3,6 +3,7 @@ package io.quorate.sql.session;
 import io.quorate.schema.Collation;
 import io.quorate.sql.SqlMode;
 import io.quorate.sql.expression.Binding;
+import io.quorate.sql.expression.EvaluationContext;
 import io.quorate.sql.parse.ParsedStatement;
 import io.quorate.sql.parse.StatementParser;
 import io.quorate.sql.parse.StatementText;
@@ -14,9 +15,11 @@ import io.quorate.sql.syntax.Statement;
 import io.quorate.sql.write.DeletePlan;
 import io.quorate.sql.write.InsertPlan;
 import io.quorate.sql.write.UpdatePlan;
+import io.quorate.sql.write.WritePlan;
 import io.quorate.store.catalog.Catalog;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +39,22 @@ final class CachedStatement {
             @Nullable String database,
             Collation collation,
             boolean onlyFullGroupBy,
-            List<Binding.TypeGuard> guards) {
+            List<Binding.TypeGuard> guards,
+            List<Consumer<EvaluationContext>> literalChecks) {
+        Plan getCheckedPlan(Execution execution) {
+            if (execution.invocation.source() == null && !literalChecks.isEmpty()) {
+                if (plan instanceof WritePlan
+                        && execution.getStatement() instanceof Statement.DataStatement write
+                        && !DataStatementExecutor.hasIgnore(write)) {
+                    execution.enforceStrictMode();
+                }
+                for (Consumer<EvaluationContext> check : literalChecks) {
+                    check.accept(execution);
+                }
+            }
+            return plan;
+        }
+
         boolean isValid(Catalog catalog, Execution execution) {
             if (schemaVersion != catalog.getSchemaVersion()
                     || !Objects.equals(database, execution.getDatabase())
@@ -91,7 +109,7 @@ final class CachedStatement {
             if (variant.isValid(catalog, execution)) {
                 // The plans of a prepared statement are accounted for until it is closed; others can be evicted.
                 memory.addAttemptBytes(execution.invocation.source() == null ? variant.bytes() : 0);
-                return variant.plan();
+                return variant.getCheckedPlan(execution);
             }
         }
         long previousBytes = memory.getAttemptBytes();
@@ -109,9 +127,10 @@ final class CachedStatement {
                 planning.database(),
                 planning.binding().getConnectionCollation(),
                 planning.onlyFullGroupBy(),
-                planning.binding().getGuards());
+                planning.binding().getGuards(),
+                planning.binding().getLiteralChecks());
         execution.session.services.statements.addPlan(this, added);
-        return plan;
+        return added.getCheckedPlan(execution);
     }
 
     /** Called under the monitor of the {@link StatementCache}. */

@@ -194,7 +194,7 @@ record DataStatementExecutor(StatementRunner runner, Execution execution) {
         };
     }
 
-    private static boolean hasIgnore(Statement.DataStatement statement) {
+    static boolean hasIgnore(Statement.DataStatement statement) {
         return switch (statement) {
             case Statement.Insert insert -> insert.ignore();
             case Statement.Update update -> update.ignore();

@@ -1,12 +1,14 @@
 package io.quorate.sql.stored;
 
 import io.quorate.schema.ColumnType;
+import io.quorate.schema.ConversionVersion;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.TableDefinition;
 import io.quorate.schema.TypeKind;
 import io.quorate.schema.value.Text;
 import io.quorate.sql.expression.AssignmentConversion;
+import io.quorate.sql.expression.Comparison;
 import io.quorate.sql.expression.Expression;
 import io.quorate.sql.expression.Types;
 import io.quorate.sql.parse.ReservedWords;
@@ -16,7 +18,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 
 /** Refuses the operands with which a deterministic function depends on the time zone, the date or the thread's stack. */
-record DeterminismRules(TableDefinition table) {
+record DeterminismRules(TableDefinition table, ConversionVersion version) {
     private static final Set<String> COMPARISONS = ReservedWords.splitWords("= <> < <= > >= <=> BETWEEN ISNULL");
 
     /** These functions, and comparisons, add the current date to a TIME only if another operand has a date. */
@@ -59,6 +61,9 @@ record DeterminismRules(TableDefinition table) {
                     throw createCurrentDateError();
                 }
             }
+            if ((function.equals("IN") || COMPARISONS.contains(function)) && version.isAtLeast(ConversionVersion.V3)) {
+                checkConstantStrings(function, node.getChildren());
+            }
             if (function.equals("REGEXP_LIKE")) {
                 checkRegularExpression(
                         node.getChildren().getFirst(), node.getChildren().getLast());
@@ -67,13 +72,49 @@ record DeterminismRules(TableDefinition table) {
     }
 
     void checkAssignment(Node syntax, ColumnType target) {
-        Expression source = TableExpressions.bindSyntax(syntax, table);
+        Expression source = TableExpressions.bindSyntax(syntax, table, version);
         AssignmentConversion.convertSource(source, target);
         if ((source.getKind() == TypeKind.TIMESTAMP) != (target.kind() == TypeKind.TIMESTAMP)) {
             throw createTimeZoneError();
         }
         if (source.getKind() == TypeKind.TIME && hasDate(target.kind())) {
             throw createCurrentDateError();
+        }
+    }
+
+    /** MySQL converts a list with one type of comparison, and a string beside a BIGINT, before it reads a row. */
+    private void checkConstantStrings(String function, List<Node> operands) {
+        List<Expression> bound = operands.stream()
+                .map(node -> TableExpressions.bindSyntax(node, table, version))
+                .toList();
+        List<Expression> strings = bound.stream()
+                .filter(value -> value.constant() && value.getKind().isString())
+                .toList();
+        Expression subject = bound.size() == 2 && bound.getFirst().constant() ? bound.getLast() : bound.getFirst();
+        boolean isUniformList = function.equals("IN")
+                && bound.size() > 2
+                && bound.stream()
+                        .skip(1)
+                        .allMatch(value -> value.constant()
+                                && (subject.getKind().isFloatingPoint()
+                                        || !value.getKind().isExactNumeric()));
+        boolean comparesBigint = subject.isColumn()
+                && subject.getKind() == TypeKind.BIGINT
+                && (bound.size() == 2 || function.equals("BETWEEN"));
+        if (!isUniformList && !comparesBigint) {
+            return;
+        }
+        for (Expression candidate : strings) {
+            try {
+                Comparison.of(List.of(subject, candidate), function)
+                        .convertOperand(candidate)
+                        .evaluate(BoundedContext.createSingleUse(version));
+            } catch (SqlException e) {
+                // Any other error belongs to the write that evaluates the comparison.
+                if (e.getCode() == ErrorCode.TRUNCATED_INCORRECT_VALUE) {
+                    throw e;
+                }
+            }
         }
     }
 
@@ -94,7 +135,7 @@ record DeterminismRules(TableDefinition table) {
     }
 
     private ColumnType getType(Node node) {
-        return TableExpressions.bindSyntax(node, table).type();
+        return TableExpressions.bindSyntax(node, table, version).type();
     }
 
     private static boolean hasDate(TypeKind kind) {

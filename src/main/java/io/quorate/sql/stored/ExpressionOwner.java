@@ -63,13 +63,13 @@ public record ExpressionOwner(String name, boolean isCheck) {
                     return column.name();
                 })
                 .printNode(syntax);
-        DeterminismRules rules = new DeterminismRules(table);
+        DeterminismRules rules = new DeterminismRules(table, expression.version());
         rules.checkExpression(syntax);
         if (!isCheck) {
             rules.checkAssignment(
                     syntax, table.columns().get(table.findColumnPosition(name)).type());
         }
-        return new StoredExpression(text, List.copyOf(columnIds));
+        return new StoredExpression(text, List.copyOf(columnIds), expression.version());
     }
 
     private Column getOperandColumn(TableDefinition table, String columnName) {

@@ -10,6 +10,7 @@ import io.quorate.sql.syntax.Node;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -17,22 +18,28 @@ import java.util.stream.Stream;
  * Prints an expression as MySQL's SHOW CREATE TABLE does. Parsing and printing the result gives the same text.
  *
  * @param columnNames maps the name of a column as written to its declared name
+ * @param signedCalls the calls to print inside a cast to SIGNED
  */
-record ExpressionPrinter(UnaryOperator<String> columnNames) {
+record ExpressionPrinter(UnaryOperator<String> columnNames, Set<Node> signedCalls) {
     private static final Map<String, String> NEGATED_COMPARISONS =
             Map.of("=", "<>", "<>", "=", "<", ">=", ">=", "<", ">", "<=", "<=", ">");
+
+    ExpressionPrinter(UnaryOperator<String> columnNames) {
+        this(columnNames, Set.of());
+    }
 
     String printNode(Node node) {
         return switch (node) {
             case Node.ColumnName column -> SqlQuoting.quoteIdentifier(columnNames.apply(column.name()));
             case Node.Literal literal -> LiteralPrinter.printLiteral(literal);
-            case Node.HexLiteral(Binary value) -> SqlQuoting.quoteBytes(value.bytes());
+            case Node.HexLiteral(Binary value, boolean _) -> SqlQuoting.quoteBytes(value.bytes());
             case Node.Cast cast -> "cast(%s as %s)".formatted(printNode(cast.operand()), printCastType(cast.type()));
             case Node.Collate collate ->
                 "(%s collate %s)"
                         .formatted(
                                 printNode(collate.operand()),
                                 collate.collation().getSqlName());
+            case Node.Call call when signedCalls.contains(call) -> "cast(%s as signed)".formatted(printCall(call));
             case Node.Call call -> call.isPredicate() ? printCondition(call, false) : printCall(call);
             default -> throw StoredFunctions.createUnsupportedError("a parameter");
         };

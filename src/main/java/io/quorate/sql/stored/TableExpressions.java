@@ -34,9 +34,10 @@ public final class TableExpressions {
         Object coerceValue(@Nullable Object value, int position);
     }
 
-    private record GeneratedColumn(int position, BitSet operandPositions, Expression value) {}
+    private record GeneratedColumn(
+            int position, BitSet operandPositions, Expression value, ConversionVersion version) {}
 
-    private record Check(String name, Expression condition) {}
+    private record Check(String name, Expression condition, ConversionVersion version) {}
 
     /** MySQL reports an error in a condition as a violation. These errors say nothing about the row. */
     private static final Set<ErrorCode> UNDECIDED_ERRORS = EnumSet.of(
@@ -60,7 +61,10 @@ public final class TableExpressions {
                 .map(column -> bindColumn(column, table))
                 .toList();
         checks = expressions.checks().stream()
-                .map(check -> new Check(check.name(), bindExpression(check.condition(), table)))
+                .map(check -> new Check(
+                        check.name(),
+                        bindExpression(check.condition(), table),
+                        check.condition().version()))
                 .toList();
     }
 
@@ -80,7 +84,8 @@ public final class TableExpressions {
         return new GeneratedColumn(
                 table.findColumnPositionById(column.id()),
                 operandPositions,
-                parsesDate ? value.mapValue(value.type(), TableExpressions::checkDateOperand) : value);
+                parsesDate ? value.mapValue(value.type(), TableExpressions::checkDateOperand) : value,
+                expression.version());
     }
 
     private static Object checkDateOperand(Object string, EvaluationContext context) {
@@ -89,20 +94,19 @@ public final class TableExpressions {
     }
 
     private static Expression bindExpression(StoredExpression expression, TableDefinition table) {
-        return bindSyntax(StatementParser.parseExpression(expression.text()), table);
+        return bindSyntax(StatementParser.parseExpression(expression.text()), table, expression.version());
     }
 
     /** Binds an expression that refers only to columns of {@code table}. */
-    static Expression bindSyntax(Node syntax, TableDefinition table) {
+    static Expression bindSyntax(Node syntax, TableDefinition table, ConversionVersion version) {
         ExpressionBinder.Resolver resolver = (node, _) -> {
             int position = table.findColumnPosition(((Node.ColumnName) node).name());
             Column column = table.columns().get(position);
             return Expression.ofColumn(column.type(), column.nullable(), position);
         };
-        // A definition must also bind on the nodes of earlier releases.
-        return new ExpressionBinder(
-                        new Binding(BoundedContext.createSingleUse(ConversionVersion.V2), true), false, resolver)
-                .bindNode(syntax);
+        Binding binding =
+                new Binding(BoundedContext.createSingleUse(version), !version.isAtLeast(ConversionVersion.V3));
+        return version.callInScope(() -> new ExpressionBinder(binding, false, resolver).bindNode(syntax));
     }
 
     /**
@@ -122,7 +126,8 @@ public final class TableExpressions {
                 assignedPositions.set(column.position);
             }
             if (assignedPositions == null || assignedPositions.get(column.position)) {
-                row[column.position] = coercion.coerceValue(column.value.evaluate(row, context), column.position);
+                row[column.position] = column.version.<@Nullable Object>callInScope(
+                        () -> coercion.coerceValue(column.value.evaluate(row, context), column.position));
             }
         }
     }
@@ -132,7 +137,8 @@ public final class TableExpressions {
         EvaluationContext context = new WriteContext(statement);
         for (Check check : checks) {
             try {
-                Object result = check.condition.evaluate(row, context);
+                Object result =
+                        check.version.<@Nullable Object>callInScope(() -> check.condition.evaluate(row, context));
                 if (result != null && !Conversions.isNonZero(result)) {
                     return createViolation(check, null);
                 }

@@ -76,7 +76,7 @@ public sealed interface Node {
     }
 
     /** A hexadecimal or bit literal: a number in a numeric context, and a byte string elsewhere. */
-    record HexLiteral(Binary value) implements Node {}
+    record HexLiteral(Binary value, boolean isBitLiteral) implements Node {}
 
     record Parameter(int index) implements Node {}
 

@@ -15,7 +15,6 @@ import io.quorate.cluster.admin.migration.GroupMigration.State;
 import io.quorate.cluster.admin.migration.MigrationApi;
 import io.quorate.cluster.security.Credentials;
 import io.quorate.testing.ClusterFixture;
-import io.quorate.testing.ExpectedFailure;
 import io.quorate.workload.group.GroupAdmin;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -217,10 +216,7 @@ class AlterStatementIT {
             int errorCode = startStatement(connection, "ALTER TABLE u ADD CHECK (NOT (n NOT IN ('_', '\\0')))")
                     .get();
 
-            assertThat(errorCode).isIn(1292, 3819);
-            ExpectedFailure.assertStillFails(
-                    "bug-control-characters-in-values",
-                    () -> assertThat(errorCode).isEqualTo(1292));
+            assertThat(errorCode).isEqualTo(1292);
         }
     }
 

@@ -1,0 +1,146 @@
+CREATE TABLE t (id INT PRIMARY KEY, t TIME(3), d DATETIME(3), n BIGINT, f DOUBLE)
+--> ok 0
+INSERT INTO t (id) VALUES (1)
+--> ok 1
+SELECT id FROM t WHERE d <= '\0'
+--> error 1525
+DELETE FROM t WHERE d <= '\0'
+--> error 1292
+SELECT id FROM t WHERE d <= 'abc'
+--> error 1525
+DELETE FROM t WHERE d <= 'abc'
+--> error 1292
+SELECT id FROM t WHERE d <= ''
+--> error 1525
+DELETE FROM t WHERE d <= ''
+--> error 1292
+SELECT id FROM t WHERE d <= '2020-01-01'
+--> () [INT]
+SELECT id FROM t WHERE d <= 'cached plan'
+--> error 1525
+SELECT id FROM t WHERE d BETWEEN '' AND 'x'
+--> () [INT]
+SET @s = 'abc'
+--> ok 0
+SELECT id FROM t WHERE d <= @s
+--> () [INT]
+UPDATE t SET t = ' 0\t1'
+--> error 1292
+SELECT CONCAT(t) FROM t
+--> (NULL) [TEXT]
+UPDATE t SET t = '0 1'
+--> error 1292
+SELECT CONCAT(t) FROM t
+--> (NULL) [TEXT]
+UPDATE t SET t = '0\t12'
+--> ok 1
+SELECT CONCAT(t) FROM t
+--> (12:00:00.000) [TEXT]
+UPDATE t SET t = '1 :2'
+--> ok 1
+SELECT CONCAT(t) FROM t
+--> (01:02:00.000) [TEXT]
+UPDATE t SET t = '2020-01-02\n03:04:05'
+--> ok 1
+SELECT CONCAT(t) FROM t
+--> (03:04:05.000) [TEXT]
+UPDATE t SET t = ' 1:2:3'
+--> error 1292
+SELECT CONCAT(t) FROM t
+--> (03:04:05.000) [TEXT]
+UPDATE t SET t = '1:2:3\r'
+--> ok 1
+SELECT CONCAT(t) FROM t
+--> (01:02:03.000) [TEXT]
+UPDATE t SET d = ' 2020-01-02'
+--> error 1292
+SELECT CONCAT(d) FROM t
+--> (NULL) [TEXT]
+UPDATE t SET d = '2020-01-02 '
+--> error 1292
+SELECT CONCAT(d) FROM t
+--> (NULL) [TEXT]
+UPDATE t SET d = '2020-01-02\0'
+--> error 1292
+SELECT CONCAT(d) FROM t
+--> (NULL) [TEXT]
+UPDATE t SET d = '20200102 '
+--> error 1292
+SELECT CONCAT(d) FROM t
+--> (NULL) [TEXT]
+UPDATE t SET d = '2020-01-02\t03:04:05'
+--> ok 1
+SELECT CONCAT(d) FROM t
+--> (2020-01-02 03:04:05.000) [TEXT]
+UPDATE t SET d = '2020-01-02 03:04:05\0'
+--> error 1292
+SELECT CONCAT(d) FROM t
+--> (2020-01-02 03:04:05.000) [TEXT]
+UPDATE t SET d = '2020-01-02 03:04:05.678/'
+--> ok 1
+SELECT CONCAT(d) FROM t
+--> (2020-01-02 03:04:05.678) [TEXT]
+UPDATE t SET d = '2020-01-02 3:4:5+02:00'
+--> ok 1
+SELECT CONCAT(d) FROM t
+--> (2020-01-02 01:04:05.000) [TEXT]
+SELECT CONCAT(CAST(' 2020-01-02' AS DATETIME))
+--> (NULL) [TEXT]
+SELECT CONCAT(CAST('2020-01-02 ' AS DATETIME))
+--> (2020-01-02 00:00:00) [TEXT]
+SELECT CONCAT(CAST('2020-01-02\0' AS DATETIME))
+--> (2020-01-02 00:00:00) [TEXT]
+SELECT CONCAT(CAST('20200102 ' AS DATETIME))
+--> (NULL) [TEXT]
+SELECT CONCAT(CAST('2020-01-02\t03:04:05' AS DATETIME))
+--> (2020-01-02 03:04:05) [TEXT]
+SELECT CONCAT(CAST('2020-01-02 03:04:05\0' AS DATETIME))
+--> (2020-01-02 03:04:05) [TEXT]
+SELECT CONCAT(CAST('2020-01-02 03:04:05.678/' AS DATETIME))
+--> (2020-01-02 03:04:06) [TEXT]
+SELECT CONCAT(CAST('2020-01-02 3:4:5+02:00' AS DATETIME))
+--> (2020-01-02 01:04:05) [TEXT]
+UPDATE t SET n = '\n1'
+--> error 1366
+SELECT CONCAT(n) FROM t
+--> (NULL) [TEXT]
+UPDATE t SET n = '\t2'
+--> ok 1
+SELECT CONCAT(n) FROM t
+--> (2) [TEXT]
+UPDATE t SET n = '3\n'
+--> ok 1
+SELECT CONCAT(n) FROM t
+--> (3) [TEXT]
+UPDATE t SET f = CAST('\r1' AS SIGNED)
+--> error 1292
+SELECT CONCAT(f) FROM t
+--> (NULL) [TEXT]
+UPDATE t SET f = '\n4'
+--> ok 1
+SELECT CONCAT(f) FROM t
+--> (4) [TEXT]
+UPDATE t SET f = _utf8mb4 x'1C' + 0
+--> error 1292
+SELECT CONCAT(f) FROM t
+--> (4) [TEXT]
+SELECT CAST('\n1' AS SIGNED), CAST(' \t1' AS SIGNED)
+--> (0|1) [INT, INT]
+CREATE TABLE c0 (n INT CHECK (n IN ('_', '1')))
+--> error 1292
+CREATE TABLE c1 (n INT, g INT AS (n IN ('1', '\0')))
+--> error 1292
+CREATE TABLE c2 (n INT CHECK (n IN ('1', '2')))
+--> ok 0
+CREATE TABLE c3 (n INT CHECK (n IN ('_', 1)))
+--> ok 0
+CREATE TABLE c4 (n BIGINT CHECK ('1x' < n))
+--> error 1292
+CREATE TABLE c5 (n BIGINT CHECK (n BETWEEN 1 AND '2x'))
+--> error 1292
+CREATE TABLE c6 (n INT CHECK (n <> '_'))
+--> ok 0
+CREATE TABLE c7 (n BIGINT CHECK (n <> ''))
+--> ok 0
+CREATE TABLE c8 (s TEXT CHECK (s IN ('_', '1')))
+--> ok 0
