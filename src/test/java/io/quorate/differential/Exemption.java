@@ -22,6 +22,8 @@ enum Exemption {
     OTHER_ACTION_ERROR(0.001),
     /** Both servers rejected a mutated statement, but only one of them for its syntax. */
     OTHER_FIRST_ERROR(0.001),
+    /** MySQL gave Quorate's answer to one of the {@link EquivalentStatements}, but not to the statement itself. */
+    REFERENCE_CONTRADICTION(0.002),
     /** MySQL crashed or closed the connection, which ends the seed. */
     REFERENCE_LOST(0.0002);
 

@@ -12,7 +12,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.regex.Pattern;
 
-/** Runs random predicates under {@code sql_safe_updates}. Quorate must refuse each one that MySQL refuses, except for one empty range. */
+/** Runs random predicates under {@code sql_safe_updates}. Quorate must refuse each one that MySQL always refuses, except for one empty range. */
 final class SafeUpdatesRun {
     private static final int STATEMENTS_PER_SEED = 50;
     private static final int REFUSAL_CODE = ErrorCode.UPDATE_WITHOUT_KEY.getNumber();
@@ -79,13 +79,22 @@ final class SafeUpdatesRun {
             if (!expected.matches(actual) && actual.hasErrorCode(REFUSAL_CODE)) {
                 additionalRefusalCount++;
             } else if (expected.hasErrorCode(REFUSAL_CODE)
-                    && actual.equals(new Outcome.Update(0))
-                    && sql.contains(EMPTY_RANGE)) {
+                    && actual instanceof Outcome.Update
+                    && ((actual.equals(new Outcome.Update(0)) && sql.contains(EMPTY_RANGE))
+                            || actual.equals(Outcome.executeStatement(mysql, replaceFractionalBounds(sql))))) {
                 additionalAcceptanceCount++;
             } else if (!expected.matches(actual)) {
                 unsafeStatements.add("%s: mysql=%s quorate=%s".formatted(sql, expected, actual));
             }
         }
+    }
+
+    /** Returns an equivalent statement. MySQL refuses {@code id < 1.5 OR id >= 2}, but not {@code id <= 1 OR id >= 2}. */
+    private static String replaceFractionalBounds(String sql) {
+        return sql.replaceAll(" <=? 1\\.5", " <= 1")
+                .replaceAll(" >=? 1\\.5", " >= 2")
+                .replaceAll("1\\.5 <=? ", "2 <= ")
+                .replaceAll("1\\.5 >=? ", "1 >= ");
     }
 
     void assertAgreement() {

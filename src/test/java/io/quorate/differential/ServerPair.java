@@ -243,6 +243,12 @@ final class ServerPair {
             // The caller compares the whole table next.
             return Exemption.UNCHANGED_ROW_COUNTED;
         }
+        if (EquivalentStatements.findEquivalent(sql, actual)
+                .map(other -> callReference(other, () -> executeAndRollBack(mysql, removeIndexAccess(other), false)))
+                .filter(actual::matches)
+                .isPresent()) {
+            return Exemption.REFERENCE_CONTRADICTION;
+        }
         if (!isAlteration(sql)
                 || !(expected instanceof Outcome.Failure && actual instanceof Outcome.Failure)
                 || actual.hasErrorCode(ErrorCode.INTERNAL_ERROR.getNumber())
