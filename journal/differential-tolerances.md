@@ -9,9 +9,13 @@ The changed test classes are `DataStatementGenerator`, `ExpressionGenerator`, `D
 |---|---|---|
 | Filters compared a column only with its own type | After every fourth query, another compares a column with values of any type, often through an index | Only MySQL's contradictions below |
 | No `MIN` or `MAX` of text, `ENUM`, `SET` or floats; no `DISTINCT` of `ENUM` or `SET` | All are generated. Text is compared through `STRCMP`, and floats after `+ 0`. | Compared directly, the servers return different ones of equal values, such as 'a' and 'A' or 0 and -0 |
-| No prepared `INSERT IGNORE` on a table with an unsigned column | Quorate gets the parameters, and MySQL their literals | Nothing |
+| No prepared `INSERT IGNORE` on a table with an unsigned column | Both get the parameters, except that MySQL gets a negative integer as a literal | Nothing |
 | No upsert of a nullable column | Generated, and the table is compared afterwards | MySQL counts a few unchanged rows with a NULL as changed. `UNCHANGED_ROW_COUNTED` bounds that at 0.1%. |
 | `sql_safe_updates`: no fractional upper bound in `BETWEEN` | Generated, as is `LAST_INSERT_ID(2)` | [Fixed refusals](bug-safe-updates-refuses-more.md), and those below |
+| No parameters in select lists | Quorate gets integers and plain strings as parameters, and MySQL their literals | [A negative value for an unsigned result](bug-prepared-result-has-wrong-signedness.md), now fixed. Other literals stay, because their text decides a type, as in `TIME('12:00:00.5')` and `ROUND(x, 2)`. |
+| Insert ids, and the signedness and scale of computed columns, were not compared | Compared | Nothing |
+| Any error 1235 passed, up to 5% | Only the features in `unsupported.txt` do; all others together may reach 0.3% | No unexpected refusal |
+| Nine errors of `ALTER TABLE` were interchangeable, up to 0.2% | 0.1% each for MySQL's 1265 in place of 1138, and for the rest | In about 80 seeds, ten of the first kind, and seven in which the servers reported different faults of the table |
 
 Temporary scripts covered three more:
 
@@ -33,25 +37,36 @@ Temporary scripts covered three more:
 | `GROUP BY` or `DISTINCT` of '' and '\0 \0' under `utf8mb4_unicode_ci` | Two groups | One with `SQL_BIG_RESULT`, and `=` finds them equal |
 | A negative parameter compared with a `BIT(64)` or `YEAR` | Reads it as unsigned | Not for the literal, so the filters with other types are sent as text |
 
+After a difference in one of the first three forms, the test sends MySQL the equivalent statement (`EquivalentStatements`), and passes only if that gives Quorate's answer.
+`REFERENCE_CONTRADICTION` bounds this at 0.2%.
+
 For the same reason MySQL runs without index ranges. Its indexes and its `=` disagree, and Quorate's must agree.
 
 An `INSERT` that omits a required column fails on both servers. MySQL first computes generated columns from that column's zero value, and can report their error,
-such as a division by zero or a zero date. Quorate reports the cause, 1364.
+such as a division by zero or a zero date. Quorate reports the cause, 1364. The test requires that of MySQL once the column is written as `DEFAULT`.
 
 ## `sql_safe_updates`
 
 MySQL's verdict follows its optimizer and not the predicate's meaning: it refuses `id < 1.5 OR id >= 2` and accepts `id <= 1 OR id >= 2`. Quorate accepts both. It also accepts
-`a BETWEEN 1.5 AND 1.5` for an `INT`, which no row matches; the test tolerates only that range, in 0.2% of statements. It refused 3.7% of 10,000 random predicates that MySQL accepts. Most of those can match
+`a BETWEEN 1.5 AND 1.5` for an `INT`, which no row matches; the test tolerates only that range, and a predicate that MySQL accepts with integer bounds, in 0.2% of statements. It refused 3.7% of 10,000 random predicates that MySQL accepts. Most of those can match
 no row, such as `a < a` and `b > 99999999999`. A refusal changes nothing.
 
-## Not examined
+## Other tolerances
 
-Parameters in select lists, the list of features behind error 1235, the interchangeable errors of `ALTER TABLE`, the widths of computed types, insert ids, and the tolerances of the
-locking and regular expression tests. One run showed that MySQL refuses to make the first unique `NOT NULL` key invisible even if it has a prefix, which Quorate accepts.
+| Tolerance | Reason |
+|---|---|
+| Quorate need not wait where MySQL does | InnoDB also locks the gaps beyond a range. The outcome must still be MySQL's, and a second test replays the transactions in commit order. |
+| A seed ends when MySQL crashes; an unreadable `ENUM` result is compared as text | MySQL gives no answer to compare. Both are counted and bounded. |
+| `IF`, `CASE` and user variables may show a smaller scale than their type | So do MySQL's, and the digits are compared. |
+| The width and nullability of computed columns | Not compared; the width is a documented difference. |
+
+Not examined: descending `IN` lists in the locking tests, and U+0360 to U+036F in regular expressions.
+
+An earlier run showed that MySQL refuses to make the first unique `NOT NULL` key invisible even if it has a prefix. Quorate now does too, except in a table that already has such a key.
 
 ## Fresh seeds
 
-All but the first ran on a group of one node. The remaining differences fail a run with those seeds, because no exemption hides them.
+The runs below 1,100,000 preceded `REFERENCE_CONTRADICTION`. The grouping of '' and '\0 \0' still has no exemption.
 
 | Test | Seeds | Statements | Differences |
 |---|---|---|---|
@@ -63,3 +78,7 @@ All but the first ran on a group of one node. The remaining differences fail a r
 | JSON; values and conversions; generated ids; `sql_safe_updates` | The same | 10,504; 107,000; 2,712; 5,000 | None beyond the bounded exemptions |
 | Grammar; regular expressions | 930,000 to 930,039 | 30,003; 4,697 | None |
 | `sql_safe_updates` | 1 to 200 | 10,000 | 1, of the form `id < 1.5 OR id >= 2` |
+| Statements | 1,100,000 to 1,100,099 | 100 seeds | 3: a `TIME` list, [an invalid date](bug-control-characters-in-values.md), and a `TIMESTAMP` that the test sent to only one server as a parameter |
+| Stored expressions | The same | 100 seeds | 3: two errors 1364, and [a list of invalid numbers](bug-control-characters-in-values.md) |
+| Transactions | The same | 100 seeds | 1, caused by the test: it had not committed its initial rows, and a deadlock rolled them back |
+| All others | The same | 100 seeds | None |

@@ -2,6 +2,10 @@ package io.quorate.differential;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -12,10 +16,21 @@ import java.util.Map;
 final class ComparisonReport {
     private static final int PRINTED_REFUSAL_COUNT = 20;
 
+    /** A part of the message of each error 1235 that the generators are known to cause. */
+    private static final List<String> UNSUPPORTED_FEATURES = readUnsupportedFeatures();
+
     private final List<String> differences = new ArrayList<>();
     private final Map<Exemption, Integer> exemptionCounts = new EnumMap<>(Exemption.class);
     private final Map<String, Integer> refusalCounts = new HashMap<>();
     private int matchCount;
+
+    private static List<String> readUnsupportedFeatures() {
+        try {
+            return Files.readAllLines(Path.of("src/test/resources/differential/unsupported.txt"));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
 
     synchronized void addMatch() {
         matchCount++;
@@ -27,7 +42,10 @@ final class ComparisonReport {
 
     /** Counts an error 1235 with {@code message}. */
     synchronized void addRefusal(String message) {
-        addExemption(Exemption.UNSUPPORTED);
+        addExemption(
+                UNSUPPORTED_FEATURES.stream().anyMatch(message::contains)
+                        ? Exemption.UNSUPPORTED
+                        : Exemption.UNLISTED_UNSUPPORTED);
         refusalCounts.merge(message, 1, Integer::sum);
     }
 

@@ -2,8 +2,10 @@ package io.quorate.differential;
 
 /** The reasons for which a statement is not compared exactly as it was sent. Each is counted and bounded. */
 enum Exemption {
-    /** Quorate answered with error 1235. */
+    /** Quorate answered with error 1235, for a feature in {@code differential/unsupported.txt}. */
     UNSUPPORTED(0.05),
+    /** Quorate answered with error 1235 for any other feature. */
+    UNLISTED_UNSUPPORTED(0.003),
     /** Quorate answered a mutated statement, or one that was generated for its rare syntax, with error 1235. */
     UNSUPPORTED_SYNTAX(0.15),
     /** Quorate answered a conversion between two random column types with error 1235. */
@@ -17,7 +19,9 @@ enum Exemption {
     /** MySQL counted an upsert's update of a column from NULL to NULL as a change, because its row buffer had stale bytes. */
     UNCHANGED_ROW_COUNTED(0.001),
     /** Both servers rejected an ALTER TABLE for a row that does not fit, but with different codes. */
-    OTHER_ROW_ERROR(0.002),
+    OTHER_ROW_ERROR(0.001),
+    /** MySQL reports a NULL in a new NOT NULL column as error 1265 if it copies the table, and otherwise as 1138. */
+    NULL_REPORTED_AS_TRUNCATION(0.001),
     /** Both servers rejected an ALTER TABLE with several actions, but with different codes. */
     OTHER_ACTION_ERROR(0.001),
     /** Both servers rejected a mutated statement, but only one of them for its syntax. */

@@ -2,6 +2,7 @@ package io.quorate.differential;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.mysql.cj.jdbc.StatementImpl;
 import com.mysql.cj.jdbc.result.ResultSetImpl;
 import io.quorate.schema.SqlQuoting;
 import io.quorate.schema.value.Binary;
@@ -20,7 +21,17 @@ import org.jspecify.annotations.Nullable;
 sealed interface Outcome {
     record Rows(List<String> columns, List<List<String>> rows) implements Outcome {}
 
-    record Update(long affectedRows) implements Outcome {}
+    record Update(long affectedRows, long insertId) implements Outcome {
+        Update(long affectedRows) {
+            this(affectedRows, 0);
+        }
+
+        static Update of(Statement statement) throws SQLException {
+            return new Update(
+                    statement.getLargeUpdateCount(),
+                    statement.unwrap(StatementImpl.class).getLastInsertID());
+        }
+    }
 
     record Failure(int errorCode, String message) implements Outcome {
         /**
@@ -61,7 +72,7 @@ sealed interface Outcome {
             statement.setEscapeProcessing(false);
             return statement.execute(sql)
                     ? readRows(statement.getResultSet(), !sql.startsWith("SHOW") && !sql.contains("information_schema"))
-                    : new Update(statement.getLargeUpdateCount());
+                    : Update.of(statement);
         } catch (SQLException e) {
             return Failure.of(sql, e);
         }
@@ -124,7 +135,11 @@ sealed interface Outcome {
                             metadata.getScale(column),
                             metadata.isNullable(column));
         }
-        return name.replaceAll("TINY|SMALL|MEDIUM|BIG|LONG|VAR| UNSIGNED", "")
+        int scale = metadata.unwrap(com.mysql.cj.jdbc.result.ResultSetMetaData.class)
+                .getFields()[column - 1]
+                .getDecimals();
+        return (name.matches("DECIMAL.*|.*TIME.*") ? name + " scale=" + scale : name)
+                .replaceAll("TINY|SMALL|MEDIUM|BIG|LONG|VAR|(?<!INT) UNSIGNED", "")
                 .replaceAll("TEXT|ENUM|SET", "CHAR")
                 .replace("BLOB", "BINARY");
     }

@@ -13,7 +13,9 @@ import java.time.LocalTime;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** A statement for the binary protocol: its text with placeholders, and their values. */
@@ -28,10 +30,15 @@ record ParameterizedStatement(String text, List<Object> values) {
 
     /** Replaces each literal of {@code sql} with a placeholder. */
     static ParameterizedStatement extractLiterals(String sql) {
+        return extractLiterals(sql, _ -> false);
+    }
+
+    /** Replaces each literal of {@code sql} with a placeholder, unless {@code isKept} accepts its text. */
+    static ParameterizedStatement extractLiterals(String sql, Predicate<String> isKept) {
         List<Object> values = new ArrayList<>();
         String text = LITERAL.matcher(sql).replaceAll(literal -> {
-            if (literal.group().startsWith("\"")) {
-                return literal.group();
+            if (literal.group().startsWith("\"") || isKept.test(literal.group())) {
+                return Matcher.quoteReplacement(literal.group());
             }
             values.add(parseLiteral(literal));
             return "?";
@@ -47,7 +54,7 @@ record ParameterizedStatement(String text, List<Object> values) {
             }
             return statement.execute()
                     ? Outcome.readBinaryRows(statement.getResultSet())
-                    : new Outcome.Update(statement.getLargeUpdateCount());
+                    : Outcome.Update.of(statement);
         } catch (SQLException e) {
             return Outcome.Failure.of(text, e);
         }
@@ -63,7 +70,11 @@ record ParameterizedStatement(String text, List<Object> values) {
             case "TIME " -> text.matches("([01]\\d|2[0-3]):.*") ? LocalTime.parse(text) : text;
             case "TIMESTAMP " -> LocalDateTime.parse(text.replace(' ', 'T'));
             case "_binary x" -> HexFormat.of().parseHex(text);
-            default -> text.replace("''", "'").replace("\\0", "\0").translateEscapes();
+            default ->
+                text.replace("''", "'")
+                        .replace("\\0", "\0")
+                        .replace("\\_", "\\\\_")
+                        .translateEscapes();
         };
     }
 

@@ -73,15 +73,15 @@ final class SafeUpdatesRun {
         Random random = Seeds.createRandom(seed);
         for (int i = 0; i < STATEMENTS_PER_SEED; i++) {
             String sql = "UPDATE t SET x = 0 WHERE " + expandTemplate("{p}", random);
-            Outcome expected = Outcome.executeStatement(mysql, sql);
-            Outcome actual = Outcome.executeStatement(quorate, sql);
+            Outcome expected = executeWithoutInsertId(mysql, sql);
+            Outcome actual = executeWithoutInsertId(quorate, sql);
             statementCount++;
             if (!expected.matches(actual) && actual.hasErrorCode(REFUSAL_CODE)) {
                 additionalRefusalCount++;
             } else if (expected.hasErrorCode(REFUSAL_CODE)
                     && actual instanceof Outcome.Update
                     && ((actual.equals(new Outcome.Update(0)) && sql.contains(EMPTY_RANGE))
-                            || actual.equals(Outcome.executeStatement(mysql, replaceFractionalBounds(sql))))) {
+                            || actual.equals(executeWithoutInsertId(mysql, replaceFractionalBounds(sql))))) {
                 additionalAcceptanceCount++;
             } else if (!expected.matches(actual)) {
                 unsafeStatements.add("%s: mysql=%s quorate=%s".formatted(sql, expected, actual));
@@ -95,6 +95,12 @@ final class SafeUpdatesRun {
                 .replaceAll(" >=? 1\\.5", " >= 2")
                 .replaceAll("1\\.5 <=? ", "2 <= ")
                 .replaceAll("1\\.5 >=? ", "1 >= ");
+    }
+
+    /** Whether a predicate's LAST_INSERT_ID(2) is evaluated at all depends on the plan. */
+    private static Outcome executeWithoutInsertId(Connection connection, String sql) {
+        Outcome outcome = Outcome.executeStatement(connection, sql);
+        return outcome instanceof Outcome.Update update ? new Outcome.Update(update.affectedRows()) : outcome;
     }
 
     void assertAgreement() {

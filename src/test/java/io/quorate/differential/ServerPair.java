@@ -34,6 +34,8 @@ final class ServerPair {
     private static final Pattern UPSERT =
             Pattern.compile("(?s)INSERT INTO t \\(.* ON DUPLICATE KEY UPDATE (\\w+) = .*");
 
+    private static final Pattern SELECT_LIST_PARAMETER = Pattern.compile("\\d{1,18}|'[\\p{ASCII}&&[^-:]]*'");
+
     /** The errors for a negative number in a BIGINT UNSIGNED, and for a binary string in a text or JSON column. */
     private static final Set<Integer> LITERAL_ERRORS = Set.of(1264, 1366, 3144);
 
@@ -84,7 +86,7 @@ final class ServerPair {
      * @param context is added to the description of a difference
      */
     Outcome compareStatement(String sql, boolean prepared, String context) {
-        Outcome actual = executeStatement(quorate, sql, prepared);
+        Outcome actual = executeOnQuorate(sql, prepared);
         if (actual.hasErrorCode(ErrorCode.NOT_SUPPORTED.getNumber())) {
             report.addRefusal(((Outcome.Failure) actual).message());
             return actual;
@@ -180,9 +182,27 @@ final class ServerPair {
                 : "";
     }
 
+    /**
+     * An integer or a plain string as a parameter of a select list must act as the literal that MySQL gets. The literals
+     * whose text decides the type of the result stay.
+     */
+    private Outcome executeOnQuorate(String sql, boolean prepared) {
+        return prepared
+                        && sql.contains(" AS e FROM t")
+                        && !sql.matches(
+                                "(?s).*( AS \\w+|ROUND|TRUNCATE|FLOOR|CEIL|TIME|TIMESTAMP|TIMEDIFF|CONVERT_TZ)\\(.*")
+                ? ParameterizedStatement.extractLiterals(
+                                sql, SELECT_LIST_PARAMETER.asMatchPredicate().negate())
+                        .executeOn(quorate)
+                : executeStatement(quorate, sql, prepared);
+    }
+
     /** Under IGNORE, MySQL stores a negative parameter in an unsigned column as the maximum, but its literal as 0. */
     private Outcome executeOnReference(String sql, boolean prepared) {
-        return executeStatement(mysql, sql, prepared && !sql.startsWith("INSERT IGNORE"));
+        return prepared && sql.startsWith("INSERT IGNORE")
+                ? ParameterizedStatement.extractLiterals(sql, literal -> literal.matches("-\\d+"))
+                        .executeOn(mysql)
+                : executeStatement(mysql, sql, prepared);
     }
 
     private Outcome callReference(String sql, Supplier<Outcome> call) {
@@ -236,8 +256,8 @@ final class ServerPair {
     }
 
     private @Nullable Exemption findExemption(String sql, Outcome expected, Outcome actual) {
-        if (expected instanceof Outcome.Update(long expectedCount)
-                && actual instanceof Outcome.Update(long actualCount)
+        if (expected instanceof Outcome.Update(long expectedCount, long _)
+                && actual instanceof Outcome.Update(long actualCount, long _)
                 && expectedCount > actualCount
                 && isUpsertOfNullableColumn(sql)) {
             // The caller compares the whole table next.
@@ -254,6 +274,9 @@ final class ServerPair {
                 || actual.hasErrorCode(ErrorCode.INTERNAL_ERROR.getNumber())
                 || actual.hasErrorCode(ErrorCode.PARSE_ERROR.getNumber())) {
             return null;
+        }
+        if (expected.hasErrorCode(1265) && actual.hasErrorCode(1138)) {
+            return Exemption.NULL_REPORTED_AS_TRUNCATION;
         }
         if (isValueError(expected) && isValueError(actual)) {
             return Exemption.OTHER_ROW_ERROR;
