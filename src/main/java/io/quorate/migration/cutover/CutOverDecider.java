@@ -123,14 +123,25 @@ public final class CutOverDecider {
             majorityReadyNanos = OptionalLong.empty();
             return failureDecision;
         }
-        List<VoterState> ready = voters.stream().filter(VoterState::isReady).toList();
+        VoterState primary = voters.stream()
+                .filter(voter -> voter.node().equals(primaryNode))
+                .findAny()
+                .orElseThrow();
+        // Only a primary's build confirms a conflict, so blocked voters count toward replacing one that has not found
+        // it.
+        boolean countsBlocked = !primary.isReady() && !primary.isBlocked();
+        List<VoterState> ready = voters.stream()
+                .filter(voter -> voter.isReady() || (countsBlocked && voter.isBlocked()))
+                .toList();
+        boolean hasBlockedVoter = ready.stream().anyMatch(VoterState::isBlocked);
         boolean isMajorityReady = isMajority(ready.size(), voters);
         if (isMajorityReady && majorityBuildTime == null) {
             majorityBuildTime = elapsedTime.minus(inheritedTime);
         }
-        if (!isMajorityReady || !controls.allowsCutOver()) {
+        if (!isMajorityReady || (hasBlockedVoter ? controls.paused() : !controls.allowsCutOver())) {
             majorityReadyNanos = OptionalLong.empty();
-            return new Decision.Wait("%d of %d nodes are ready".formatted(ready.size(), voters.size()));
+            return new Decision.Wait("%d of %d nodes are ready"
+                    .formatted(listNodes(voters, VoterState::isReady).size(), voters.size()));
         }
         if (majorityReadyNanos.isEmpty()) {
             majorityReadyNanos = OptionalLong.of(nowNanos);
@@ -140,10 +151,6 @@ public final class CutOverDecider {
         }
         Duration waitedTime = Duration.ofNanos(nowNanos - majorityReadyNanos.orElseThrow());
         Duration gracePeriod = computeGracePeriod(elapsedTime);
-        VoterState primary = voters.stream()
-                .filter(voter -> voter.node().equals(primaryNode))
-                .findAny()
-                .orElseThrow();
         boolean staysBehind = trackPrimaryDelay(primary, nowNanos);
         if (!primary.isReady()) {
             return decideForUnreadyPrimary(primary, rotateByTime(ready, nowNanos), staysBehind);
@@ -225,7 +232,9 @@ public final class CutOverDecider {
 
     private Decision decideForUnreadyPrimary(VoterState primary, List<VoterState> ready, boolean staysBehind) {
         if (!primary.isFailed() && !staysBehind) {
-            return new Decision.Wait("a majority is ready, but the primary " + primaryNode + " is not");
+            return new Decision.Wait("a majority is %s, but the primary %s is not"
+                    .formatted(
+                            ready.stream().allMatch(VoterState::isReady) ? "ready" : "ready or blocked", primaryNode));
         }
         majorityReadyNanos = OptionalLong.empty();
         // This node is still the primary, so the earlier targets have refused, as a drained node does.

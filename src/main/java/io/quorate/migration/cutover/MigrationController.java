@@ -146,7 +146,10 @@ public final class MigrationController {
     /** Only a failed build causes a switchover without a wait in the decider. */
     private boolean needsSwitchover(List<VoterState> voters) {
         return voters.stream().anyMatch(voter -> voter.node().equals(primaryNode) && voter.isFailed())
-                && voters.stream().filter(VoterState::isReady).count() > voters.size() / 2;
+                && voters.stream()
+                                .filter(voter -> voter.isReady() || voter.isBlocked())
+                                .count()
+                        > voters.size() / 2;
     }
 
     private Decision chooseBuildStep(Observation observation, long nowNanos) {

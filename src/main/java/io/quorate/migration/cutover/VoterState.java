@@ -1,6 +1,7 @@
 package io.quorate.migration.cutover;
 
 import io.quorate.migration.BuildReport;
+import io.quorate.migration.shadow.ShadowProgress;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,10 @@ public record VoterState(
 
     boolean hasConflicts() {
         return report != null && report.progress().conflictCount() > 0;
+    }
+
+    boolean isBlocked() {
+        return report != null && report.progress().phase() == ShadowProgress.Phase.BLOCKED;
     }
 
     boolean isFailed() {

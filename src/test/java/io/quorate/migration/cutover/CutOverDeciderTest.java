@@ -223,6 +223,27 @@ class CutOverDeciderTest {
         assertThat(decideAfter(0)).isInstanceOf(Decision.Rollback.class);
     }
 
+    @ParameterizedTest
+    @CsvSource({"FAILED,false,0", "FAILED,true,0", "BACKFILL,false,15000"})
+    void replacesPrimaryThatCannotConfirmConflictsOfMajority(Phase primaryPhase, boolean postponed, long waitMillis) {
+        controls = new Controls(false, 0, postponed);
+        report("n1", primaryPhase, null, 0, Duration.ZERO);
+        Stream.of("n2", "n3", "n4").forEach(node -> report(node, Phase.BLOCKED, null, 0, Duration.ZERO));
+        if (waitMillis > 0) {
+            assertThat(decideAfter(0)).isInstanceOf(Decision.Wait.class);
+        }
+
+        assertThat(decideAfter(waitMillis)).isInstanceOf(Decision.Switchover.class);
+    }
+
+    @Test
+    void countsNoBlockedVoterTowardCutOver() {
+        reportReady(9, "n1", "n2");
+        Stream.of("n3", "n4").forEach(node -> report(node, Phase.BLOCKED, null, 9, Duration.ZERO));
+
+        assertThat(decideAfter(0)).isEqualTo(new Decision.Wait("2 of 5 nodes are ready"));
+    }
+
     @Test
     void waitsForFailedBuildsOfAMajorityInProportionToTheElapsedTime() {
         List<String> majority = List.of("n1", "n2", "n3");
