@@ -432,7 +432,12 @@ class DiskFaultIT {
         startedNodes.forEach(CLUSTER::startProcess);
         Thread.sleep(REFUSAL_PERIOD);
 
-        GroupView group = CLUSTER.readGroup(GROUP);
+        // The first status of a new process can take longer than the usual timeout.
+        GroupView group = CLUSTER.getCluster()
+                .getClient()
+                .readCluster(CLUSTER.getConfig(), List.of(CLUSTER.getConfig().getGroup(GROUP)), ClusterFixture.TIMEOUT)
+                .groups()
+                .getFirst();
         assertThat(group.listStatuses()).hasSize(3).allMatch(status -> status.primary() == null && !status.isServing());
         assertThat(group.findNode(faultyNode).orElseThrow().status().trust()).isEqualTo(expectedTrust);
         assertThatThrownBy(() -> countRows(faultyNode)).hasMessageContaining("serves no reads");

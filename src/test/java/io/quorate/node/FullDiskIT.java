@@ -164,10 +164,13 @@ class FullDiskIT {
         setCapacities(16 * CAPACITY_BYTES);
         INJECTORS.get(fullNode).setCapacity(CAPACITY_BYTES);
 
-        waitUntil("the full node has left the group", () -> {
-            tryWriteDuringSwitchover(() -> insertRows(5));
-            return listProblems().contains("receives no writes");
-        });
+        // Each megabyte starts a command, so the bound is on the written bytes, and the timeout on a lack of progress.
+        while (!listProblems().contains("receives no writes")) {
+            assertThat((long) nextId * ROW_BYTES)
+                    .as("the bytes written before the full node left")
+                    .isLessThan(2 * CAPACITY_BYTES);
+            waitUntil("the group accepts writes", () -> tryWriteDuringSwitchover(() -> insertRows(5)));
+        }
 
         String primary = CLUSTER.waitForPrimary(GROUP);
         assertThat(primary).isNotEqualTo(fullNode);
