@@ -25,6 +25,10 @@ Each node reports when its process first committed a write or began or joined th
 their sizes and their epoch ranges. Nodes of both groups and commands apply the same ranking to the same statuses. A returning node retires before it opens its SQL listener,
 and stays retired after a restart, so a router that starts while the current member is paused finds no primary and waits.
 
+**Regressions of the second fix.** A model that tested it made a current group retire in two ways. Entries of the background check counted as use, so an idle node that booted 15 s early prevailed,
+even over four members. And a hung node counted as in use beside a restarted current one. Now only clients' transactions count, the last uses are compared, and no group retires for a smaller one.
+So a rebuilt group and a stray sole member that has taken writes both stay writable. It also found two tests weaker; both have their cases again.
+
 **Cost.** The status has the field `usage`, which earlier releases ignore. While its cluster file lists a non-member, each node of a recovered or restored group reads the other nodes' statuses twice a second,
 and a primary replaces one small file as often. A router whose group has retired may need a restart.
 
@@ -36,5 +40,5 @@ and a primary replaces one small file as often. A router whose group has retired
 | Both stop whenever they meet | One stray node would stop a group that is in use. |
 | Prefer any larger group | The original group would outrank an ordinary recovery. |
 
-**Tests.** `ReportedIdentityTest`, `ReportedMembershipTest` and `RepeatedRecoveryIT`, whose four expected failures are now plain assertions. Its `followsLatestRecoveryOrRestore` no longer times
-a login that the old primary answered, because that login must now be refused. The conditions that `RetirementScenarioTest` checked moved to `ReportedIdentityTest` with the decision.
+**Tests.** `ReportedIdentityTest`, `ReportedMembershipTest` and `RepeatedRecoveryIT`, whose four expected failures are now plain assertions.
+The conditions that `RetirementScenarioTest` checked moved to `ReportedIdentityTest` with the decision.

@@ -159,7 +159,7 @@ public final class Node implements AutoCloseable {
                         snapshots,
                         events,
                         this::recordSyncLatency,
-                        this::recordWrite,
+                        traffic::recordWrite,
                         this::haltOnFailure));
     }
 
@@ -263,6 +263,7 @@ public final class Node implements AutoCloseable {
     private SqlEngine createSqlEngine(DdlService ddlService) {
         CommitService commits = driver.getCommitService();
         SqlEngine engine = resources.register(new SqlEngine(store, commits, ddlService));
+        engine.setWriteListener(usageMarker::recordUse);
         driver.getReplica().addStateListener(() -> {
             if (commits.getWritableEpoch() == CommitService.NO_EPOCH) {
                 engine.handleStepDown();
@@ -335,11 +336,6 @@ public final class Node implements AutoCloseable {
 
     private void exportSnapshot(Path target) {
         builds.join().exportBuilds(target, () -> store.createCheckpoint(target));
-    }
-
-    private void recordWrite(long latencyNanos) {
-        traffic.recordWrite(latencyNanos);
-        usageMarker.recordWrite();
     }
 
     private void recordSyncLatency(long nanos) {

@@ -50,6 +50,11 @@ public final class SqlEngine implements AutoCloseable {
         return services.getTransactions().getGate().awaitCommits(tableId);
     }
 
+    /** Runs {@code listener} before each transaction submits its writes. */
+    public void setWriteListener(Runnable listener) {
+        services.getTransactions().setWriteListener(listener);
+    }
+
     /** Returns whether a schema change or a session holds any table. */
     public boolean hasTableHolds() {
         return services.getTransactions().getGate().hasHolds();

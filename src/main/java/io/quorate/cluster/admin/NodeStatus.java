@@ -102,7 +102,7 @@ public record NodeStatus(
             @Nullable Double readP99Millis) {}
 
     /**
-     * When the node committed a write as the primary, or began or joined a recovered or restored group.
+     * When the node committed a client's transaction, or began or joined a recovered or restored group.
      *
      * @param startTime the first such time of this process
      * @param lastUseTime the last such time of any process, recorded only while the node looks for other identities

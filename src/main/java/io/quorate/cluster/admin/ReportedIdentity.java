@@ -14,18 +14,31 @@ import java.util.stream.Stream;
  * under one group name, and nodes and commands use this ranking to agree on the current one.
  */
 public record ReportedIdentity(List<NodeStatus> statuses) {
-    /** Returns a writable primary among {@code statuses} whose identity outranks that of {@code node}, which is one of them. */
+    /**
+     * Returns a writable primary among {@code statuses} for which {@code node}, one of them, must retire. The ranking depends
+     * on clocks, so no group retires for a smaller one.
+     */
     public static Optional<NodeStatus> findOutrankingPrimary(NodeStatus node, List<NodeStatus> statuses) {
+        ReportedIdentity own = selectIdentity(node, statuses);
         return streamForeignPrimaries(node, statuses)
-                .filter(primary -> selectIdentity(primary, statuses).outranksIdentity(selectIdentity(node, statuses)))
+                .filter(primary -> {
+                    ReportedIdentity other = selectIdentity(primary, statuses);
+                    return other.countMembers() >= own.countMembers() && other.outranksIdentity(own);
+                })
                 .findAny();
     }
 
-    /** Returns whether {@code node} has retired, or is about to. */
+    /** Returns whether {@code node} has retired, is about to, or is one that new routers avoid. */
     static boolean isSuperseded(NodeStatus node, List<NodeStatus> statuses) {
-        return node.trust() == NodeStatus.Trust.STALE
-                ? streamForeignPrimaries(node, statuses).findAny().isPresent()
-                : findOutrankingPrimary(node, statuses).isPresent();
+        if (node.trust() == NodeStatus.Trust.STALE) {
+            return streamForeignPrimaries(node, statuses).findAny().isPresent();
+        }
+        ReportedMembership membership = ReportedMembership.fromStatus(node);
+        return findOutrankingPrimary(node, statuses).isPresent()
+                || statuses.stream()
+                        .filter(NodeStatus::isServing)
+                        .anyMatch(
+                                status -> ReportedMembership.fromStatus(status).outranksLaterRecovery(membership));
     }
 
     /** Returns whether {@code node} holds a recovery or restore that the group of {@code current} was not recovered from. */
@@ -63,12 +76,11 @@ public record ReportedIdentity(List<NodeStatus> statuses) {
         if (streamUsages().findAny().isEmpty() || later.streamUsages().findAny().isEmpty()) {
             return countMembers() > later.countMembers();
         }
-        Instant laterUseStart = later.findUseStart().orElse(null);
-        if (laterUseStart != null) {
+        if (later.findUseStart().isPresent()) {
             return countMembers() > later.countMembers()
-                    && findUseStart().filter(laterUseStart::isBefore).isPresent();
+                    && findUseStart().filter(later.getLastUseTime()::isBefore).isPresent();
         }
-        return findUseStart().isPresent() || getLastUseTime().isAfter(later.getLastUseTime());
+        return getLastUseTime().isAfter(later.getLastUseTime());
     }
 
     private NodeStatus getNewestStatus() {

@@ -65,7 +65,6 @@ public final class SuccessorMonitor {
         firstCheck
                 .completeOnTimeout(null, FIRST_CHECK_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                 .join();
-        node.usageMarker().startCountingWrites();
         return task;
     }
 

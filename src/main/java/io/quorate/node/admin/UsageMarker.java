@@ -14,8 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class UsageMarker {
     private final Path file;
-    private volatile boolean hasUnsavedUse;
-    private volatile boolean acceptingClients;
+    private volatile @Nullable Instant unsavedUseTime;
     private volatile @Nullable Instant startTime;
     private volatile @Nullable Instant lastUseTime;
 
@@ -29,30 +28,23 @@ public final class UsageMarker {
         }
     }
 
-    /** Writes before this call are the node's own, such as those of a resumed migration. */
-    void startCountingWrites() {
-        acceptingClients = true;
-    }
-
-    public void recordWrite() {
-        if (!hasUnsavedUse && acceptingClients) {
-            recordUse();
-        }
-    }
-
-    void recordUse() {
-        if (startTime == null) {
-            startTime = Instant.now();
-        }
-        hasUnsavedUse = true;
-    }
-
-    synchronized void saveUseTime() {
-        if (hasUnsavedUse) {
-            hasUnsavedUse = false;
+    public void recordUse() {
+        if (unsavedUseTime == null) {
             Instant now = Instant.now();
+            if (startTime == null) {
+                startTime = now;
+            }
             lastUseTime = now;
-            AtomicFiles.writePublicFile(file, now.toString());
+            unsavedUseTime = now;
+        }
+    }
+
+    /** Saves the time of the first use since the previous call. */
+    void saveUseTime() {
+        Instant time = unsavedUseTime;
+        if (time != null) {
+            unsavedUseTime = null;
+            AtomicFiles.writePublicFile(file, time.toString());
         }
     }
 

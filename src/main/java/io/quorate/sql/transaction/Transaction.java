@@ -345,6 +345,7 @@ public final class Transaction {
         long replyDelayNanos = reserveReplyDelay();
         // Started before the submission, so that a step-down either refuses the entry or ends the timer.
         CompletableFuture<Boolean> timer = replyDelayNanos == 0 ? null : manager.startReplyTimer(replyDelayNanos);
+        manager.writeListener.run();
         Commit commit = new Commit(executor);
         // The monitor keeps finishCommit from running before the release when a worker thread commits.
         synchronized (this) {

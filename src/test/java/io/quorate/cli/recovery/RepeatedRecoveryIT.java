@@ -128,12 +128,12 @@ class RepeatedRecoveryIT {
         RecoveryFixture table = new RecoveryFixture(cluster);
         abandonLaterRecovery(table);
         Instant writeTime = Instant.now();
-        table.insertRows(1);
         Path marker = cluster.getConfig().getNode(OLD_ID).dataDirectory().resolve("last-use");
-        ClusterFixture.waitUntil(
-                "the write's time is saved",
-                () -> Files.exists(marker)
-                        && Instant.parse(Files.readString(marker)).isAfter(writeTime));
+        ClusterFixture.waitUntil("a write's time is saved", () -> {
+            table.insertRows(1);
+            return Files.exists(marker)
+                    && Instant.parse(Files.readString(marker)).isAfter(writeTime);
+        });
         cluster.getProcess(OLD_ID).kill();
         startSoleMember(OLD_ID);
 
@@ -161,6 +161,9 @@ class RepeatedRecoveryIT {
                         .as("the error of a read while the successor is unreachable")
                         .isNotNull());
 
+        long commitIndex = readCommitIndex();
+        ClusterFixture.waitUntil("the background check has committed", () -> readCommitIndex() > commitIndex);
+
         startSoleMember(CURRENT_ID);
 
         assertRetired(table, OLD_ID);
@@ -171,6 +174,46 @@ class RepeatedRecoveryIT {
         assertSqlError(1290, () -> table.readRows(OLD_ID));
         recoverFrom(OLD_ID);
         assertThat(table.readRows(OLD_ID)).hasSize(5000);
+    }
+
+    /** The abandoned node takes a write while the rebuilt group is stopped, so both stay writable. */
+    @Test
+    void keepsRebuiltGroupBesideSoleMemberInUse() throws SQLException {
+        RecoveryFixture table = new RecoveryFixture(cluster);
+        abandonLaterRecovery(table);
+        table.addEmptyNodes(List.of(ADDED_ID));
+        int expectedRowCount = table.readRows(OLD_ID).size();
+        List<String> memberIds = List.of(OLD_ID, ADDED_ID);
+        memberIds.forEach(id -> cluster.getProcess(id).kill());
+        startSoleMember(ABANDONED_ID);
+        try (Connection connection = cluster.connectToNode(ABANDONED_ID)) {
+            executeSql(connection, "DELETE FROM shop.items WHERE id = 1");
+        }
+
+        memberIds.forEach(cluster::startProcess);
+
+        ClusterFixture.waitUntil(
+                "commands choose the rebuilt group", () -> table.listVoterIds().equals(memberIds));
+        table.assertCompleteOnEveryMember();
+        restartRouter();
+        assertThat(countRowsWithDelayedReply(ABANDONED_ID)).isEqualTo(expectedRowCount);
+        restartRouter();
+        cluster.getProcess(ABANDONED_ID).pause();
+        long startNanos = System.nanoTime();
+        assertThat(countRowsThroughRouter()).isEqualTo(expectedRowCount);
+        Duration loginTime = Duration.ofNanos(System.nanoTime() - startNanos);
+        cluster.getProcess(ABANDONED_ID).resume();
+        assertThat(loginTime).as("the wait for a reply of " + ABANDONED_ID).isGreaterThan(Duration.ofMillis(2500));
+        Deadline.after(ROUTER_UPDATE_TIME).sleepAtMost(ROUTER_UPDATE_TIME);
+        assertThat(countRowsThroughRouter()).as("a router in use").isEqualTo(expectedRowCount);
+    }
+
+    private long readCommitIndex() {
+        return cluster.getCluster()
+                .getClient()
+                .callPrimary(
+                        cluster.getConfig().getGroup(GROUP), NodeApi.STATUS, Empty.INSTANCE, ClusterFixture.TIMEOUT)
+                .commitIndex();
     }
 
     private void assertRetired(RecoveryFixture table, String id) {

@@ -16,26 +16,29 @@ class ReportedIdentityTest {
         "neither in use, 1/n1/0/10, 2/n2/0/20, n2",
         "neither in use and the earlier one written last, 1/n1/0/30, 2/n2/0/20, n1",
         "no recorded use, 1/n1/0/0, 2/n2/0/0, n2",
-        "only the earlier one in use, 1/n1/5/5, 2/n2/0/20, n1",
+        "only the earlier one in use, 1/n1/25/25, 2/n2/0/20, n1",
+        "the earlier one has hung since its use, 1/n1/5/5, 2/n2/0/20, n2",
         "only the later one in use, 1/n1/0/30, 2/n2/20/20, n2",
         "two sole members in use, 1/n1/30/40, 2/n2/20/20, n2",
-        "rebuilt after the later one began, 1/n1 n3/30/40, 2/n2/20/40, n1",
-        "cut off when the later one began, 1/n1 n3/10/40, 2/n2/20/30, n2",
-        "rebuilt group returns, 1/n1 n3/0/10, 2/n2/20/30, n2",
+        "rebuilt after the use of the later one, 1/n1 n3/30/40, 2/n2/20/25, n1",
+        "cut off when the later one began, 1/n1 n3/10/40, 2/n2/20/30, n1 n2",
+        "rebuilt group returns, 1/n1 n3/0/10, 2/n2/20/30, n1 n2",
         "two rebuilt groups, 1/n1 n3 n5/30/40, 2/n2 n4/0/20, n1",
         "larger later group, 1/n1/30/40, 2/n2 n3/0/20, n2",
-        "recovery from a member, 1/n1 n2 n3/30/40, 2/n2/0/20, n2",
-        "group that was never recovered, 0/n1 n3/30/40, 2/n2/0/20, n2",
+        "recovery from a member, 1/n1 n2 n3/30/40, 2/n2/0/20, n1 n2",
+        "group that was never recovered, 0/n1/30/40, 2/n2/0/20, n2",
+        "own identity, 1/n1/0/10, 2/n1 n2/20/20, n1 n1",
         "same epoch range, 1/n1/0/10, 1/n2/20/20, n2",
         "same epoch range and both in use, 1/n1/10/30, 1/n2/20/30, n1 n2",
         "later one on an earlier release, 1/n1/30/40, 2/n2, n2",
         "rebuilt group on an earlier release, 1/n1 n3, 2/n2/0/20, n1"
     })
-    void choosesCurrentIdentity(String description, String earlier, String later, String expectedIds) {
+    void retiresEveryOtherPrimary(String description, String earlier, String later, String expectedIds) {
         List<NodeStatus> statuses = List.of(parsePrimary(earlier), parsePrimary(later));
 
         assertThat(statuses.stream()
-                        .filter(status -> !ReportedIdentity.isSuperseded(status, statuses))
+                        .filter(status -> ReportedIdentity.findOutrankingPrimary(status, statuses)
+                                .isEmpty())
                         .map(NodeStatus::id))
                 .as(description)
                 .containsExactly(expectedIds.split(" "));
