@@ -13,7 +13,9 @@ and dropped the wrong column. With other timing, the two rollouts [blocked each 
 | The earlier rollout was stored as settled until a review compared it with the group, and the order ignores settled rollouts. | A restored group is not admitted while an earlier rollout of the table has yet to be compared with it. This needs no clock. |
 | The coordinator's last observation of a group can precede a restore. | It reads the primary's status again before it starts a migration. |
 
-**Limit.** Like the review, the second fix covers the newest 100 rollouts.
+A model that tested the fix found that it also paused a `retry` or a further `revert` that followed the restore. Those tasks now take the identity that their command verified.
+
+**Limit.** A restore on a host whose clock is ahead pauses that group's new rollouts until that time. Like the review, the second fix covers the newest 100 rollouts.
 
 **Rejected by reasoning.** Recording each group's identity at the submission: a lost group reports none, so a mere outage of a group that was once recovered would pause its tasks.
 

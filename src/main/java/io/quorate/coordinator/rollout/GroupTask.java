@@ -154,6 +154,10 @@ record GroupTask(
         return new GroupTask(group, admitted, Math.max(attempt, groupAttempt), controls, outcome, restoreId);
     }
 
+    GroupTask withRestoreId(@Nullable String newRestoreId) {
+        return new GroupTask(group, admitted, attempt, controls, outcome, newRestoreId);
+    }
+
     GroupTask withRevision(long revision) {
         return new GroupTask(group, admitted, attempt, controls.withRevision(revision), outcome, restoreId);
     }
@@ -198,14 +202,12 @@ record GroupTask(
 
     /** Pauses an unfinished task if its group was restored since the last comparison. */
     GroupTask handleGroupRestore(NodeStatus primary) {
-        return isGroupRestored(primary)
-                ? new GroupTask(group, admitted, attempt, controls, outcome, primary.getRestoreId()).pauseAfterRestore()
-                : this;
+        return isGroupRestored(primary) ? withRestoreId(primary.getRestoreId()).pauseAfterRestore() : this;
     }
 
     /** Pauses this pending task once for each restore of its group after {@code submissionTime}. */
     GroupTask handleRestoreBeforeAdmission(NodeStatus primary, Instant submissionTime) {
-        GroupTask compared = new GroupTask(group, admitted, attempt, controls, outcome, primary.getRestoreId());
+        GroupTask compared = withRestoreId(primary.getRestoreId());
         return !equals(compared) && primary.isRestoredAfter(submissionTime) ? compared.pauseAfterRestore() : compared;
     }
 

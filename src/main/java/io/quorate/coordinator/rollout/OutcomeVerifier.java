@@ -18,7 +18,8 @@ record OutcomeVerifier(GroupGateway gateway, Rollout rollout) {
     Optional<GroupTask> verifyOutcome(GroupTask task, GroupTask.Outcome outcome, NodeStatus primary) {
         try {
             return Optional.of(compareWithGroup(task, outcome, task.isGroupRestored(primary))
-                    .handleGroupRestore(primary));
+                    .handleGroupRestore(primary)
+                    .withRestoreId(primary.getRestoreId()));
         } catch (OperationException e) {
             return Optional.empty();
         }

@@ -78,9 +78,10 @@ public record Rollout(
         List<GroupTask> inverseTasks = tasks.stream()
                 .filter(selection)
                 .map(task -> GroupTask.createPending(
-                        task.group(),
-                        GroupTask.Controls.create(
-                                options.selectRate(task.controls().maxRowsPerSecond()), postponed)))
+                                task.group(),
+                                GroupTask.Controls.create(
+                                        options.selectRate(task.controls().maxRowsPerSecond()), postponed))
+                        .withRestoreId(task.restoreId()))
                 .toList();
         return new Rollout(
                 1,

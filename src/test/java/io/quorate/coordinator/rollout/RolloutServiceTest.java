@@ -768,6 +768,31 @@ class RolloutServiceTest {
     }
 
     @Test
+    void runsRetryThatFollowsRestore() {
+        startRollout(0, 1, false);
+        applyControl(Action.CANCEL, "g2");
+        finishAllRollouts();
+        groups.restoreGroup("g2", RESTORE_TIME, false);
+
+        applyControl(Action.RETRY);
+
+        assertRunningGroups("g2");
+    }
+
+    @Test
+    void runsFurtherRevertThatFollowsRestore() {
+        startRollout(0, 5, false);
+        finishAllRollouts();
+        applyControl(Action.REVERT, "g1");
+        finishAllRollouts();
+        groups.configureView = view -> view.setEpoch(1L << 45);
+
+        applyControl(Action.REVERT, "g2");
+
+        assertRunningGroups("g2");
+    }
+
+    @Test
     void listsPartialRevertOfOldRolloutAsProblem() {
         startRollout(0, 5, false);
         for (int index = 0; index < 6; index++) {
