@@ -10,6 +10,7 @@ import io.quorate.sql.syntax.Statement;
 import io.quorate.store.ReadView;
 import io.quorate.store.Store;
 import java.util.List;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Answers SHOW and DESCRIBE statements, and supplies the system tables to the query planner. Thread-safe. */
@@ -24,10 +25,20 @@ public final class MetadataService {
 
     /** Runs a SHOW or DESCRIBE statement without applying its WHERE clause. */
     public RowSet executeShow(Statement.Show statement, StatementContext context) {
+        return applyExecutor(statement, context, ShowExecutor::executeStatement);
+    }
+
+    /** Returns the columns that a SHOW or DESCRIBE statement reports when it is prepared. */
+    public List<ResultColumn> describeShow(Statement.Show statement, StatementContext context) {
+        return applyExecutor(statement, context, ShowExecutor::describeColumns);
+    }
+
+    private <T> T applyExecutor(
+            Statement.Show statement, StatementContext context, BiFunction<ShowExecutor, Boolean, T> action) {
         String sql = TokenCursor.convertToDefaultMode(statement.text(), context.getLexicalMode());
         try (ReadView view = store.openReadView()) {
-            return new ShowExecutor(sql, new SystemRows(store, view, context), ddlService)
-                    .executeStatement(statement.where() != null);
+            return action.apply(
+                    new ShowExecutor(sql, new SystemRows(store, view, context), ddlService), statement.where() != null);
         }
     }
 

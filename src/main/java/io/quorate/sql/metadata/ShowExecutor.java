@@ -58,6 +58,7 @@ final class ShowExecutor {
     private final StatementContext context;
     private final Catalog catalog;
     private @Nullable String pattern;
+    private boolean readsRows = true;
 
     ShowExecutor(String sql, SystemRows systemRows, DdlService ddlService) {
         this.cursor = TokenCursor.of(sql);
@@ -75,6 +76,12 @@ final class ShowExecutor {
         return pattern == null ? query.get() : filterRows(query.get(), pattern);
     }
 
+    /** Returns the columns for COM_STMT_PREPARE. As in MySQL, the database or table need not exist yet. */
+    List<ResultColumn> describeColumns(boolean hasCondition) {
+        readsRows = false;
+        return executeStatement(hasCondition).columns();
+    }
+
     private Supplier<RowSet> readDescribe() {
         TableName table = TableName.readFrom(cursor, context.getDatabase());
         if (!cursor.isAtEnd()) {
@@ -82,7 +89,7 @@ final class ShowExecutor {
                     ? cursor.readIdentifier()
                     : cursor.readStringOrBytes();
         }
-        return () -> projectRows("columns", List.of(getTable(table)));
+        return () -> projectTable("columns", table);
     }
 
     private Supplier<RowSet> readShow(boolean hasCondition) {
@@ -104,7 +111,9 @@ final class ShowExecutor {
         if (hasCondition && (!filterable || pattern != null)) {
             throw new SqlException(ErrorCode.PARSE_ERROR, "You have an error in your SQL syntax near 'WHERE'");
         }
-        return query;
+        // MySQL reports the columns of the unfiltered statements only at execution.
+        boolean isDescribable = filterable && !subject.hasText("MIGRATIONS");
+        return readsRows || isDescribable ? query : () -> new RowSet(List.of(), List.of());
     }
 
     private Supplier<RowSet> readSubject(String modifier) {
@@ -191,7 +200,10 @@ final class ShowExecutor {
     /** Reads {@code [FROM database]}. */
     private Supplier<RowSet> readDatabase(Function<String, RowSet> query) {
         String name = cursor.acceptAny("FROM", "IN") ? cursor.readIdentifier() : context.getDatabase();
-        return () -> query.apply(getDatabase(TableName.requireDatabase(name)).name());
+        return () -> {
+            String database = TableName.requireDatabase(name);
+            return query.apply(readsRows ? getDatabase(database).name() : database);
+        };
     }
 
     /** Reads {@code FROM table [FROM database]}. */
@@ -205,7 +217,7 @@ final class ShowExecutor {
         }
         TableName table = new TableName(
                 cursor.acceptAny("FROM", "IN") ? cursor.readIdentifier() : TableName.requireDatabase(database), name);
-        return () -> projectRows(statementName, List.of(getTable(table)));
+        return () -> projectTable(statementName, table);
     }
 
     private DatabaseDefinition getDatabase(String name) {
@@ -223,6 +235,10 @@ final class ShowExecutor {
         return catalog.getTable(getDatabase(table.database()).name(), table.name());
     }
 
+    private RowSet projectTable(String statementName, TableName table) {
+        return projectRows(statementName, readsRows ? List.of(getTable(table)) : List.of());
+    }
+
     private RowSet projectTables(String statementName, String database) {
         return projectRows(statementName, catalog.listTables(database), row -> row.hasValue("TABLE_SCHEMA", database));
     }
@@ -233,6 +249,9 @@ final class ShowExecutor {
 
     private RowSet projectRows(String statementName, List<TableDefinition> tables, Predicate<MetadataRow> filter) {
         SystemTables.Projection projection = SystemTables.getProjection(statementName);
+        if (!readsRows) {
+            return new RowSet(projection.columns(), List.of());
+        }
         return new RowSet(
                 projection.columns(),
                 MetadataRow.toArrays(

@@ -61,6 +61,9 @@ final class SessionStatement implements PreparedStatement {
                     adoptIntegerSignedness(select, execution);
                 }
             }
+        } else if (execution.getStatement() instanceof Statement.Show show) {
+            execution.runner.confirmQuery();
+            columns = execution.session.services.metadata.describeShow(show, execution);
         }
         checkColumnCount(columns);
         return Outcome.OK;
