@@ -1,13 +1,21 @@
 package io.quorate.sql;
 
+import io.quorate.schema.Collation;
 import io.quorate.sql.parse.LexicalMode;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A parsed statement of one session. It is planned again after a schema change. */
 public interface PreparedStatement {
-    /** The text of a statement, with the default database and SQL mode that gave it its meaning at preparation. */
-    record Source(byte[] text, @Nullable String database, LexicalMode mode) {}
+    /**
+     * The text of a statement, with the settings that gave it its meaning at preparation. {@code collation} is the
+     * connection's, or null if an earlier release has recorded the statement without it.
+     */
+    record Source(
+            byte[] text,
+            @Nullable String database,
+            LexicalMode mode,
+            @Nullable Collation collation) {}
 
     Source getSource();
 

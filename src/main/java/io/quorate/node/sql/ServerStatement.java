@@ -10,6 +10,7 @@ import io.quorate.mysql.statement.ResultSetEncoder;
 import io.quorate.schema.ByteReader;
 import io.quorate.schema.ByteWriter;
 import io.quorate.schema.CharacterSet;
+import io.quorate.schema.Collation;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.ServerProperties;
 import io.quorate.schema.SqlException;
@@ -84,8 +85,11 @@ final class ServerStatement {
         LexicalMode mode = in.hasRemaining()
                 ? new LexicalMode(in.readBoolean(), in.readBoolean(), in.readBoolean())
                 : session.getLexicalMode();
+        // Releases 0.1.0 and 6b45cd6 neither write nor read the collation.
+        Collation collation =
+                in.hasRemaining() ? Collation.findByName(in.readString()).orElse(null) : null;
         PreparedStatement.Source source =
-                new PreparedStatement.Source(text, database.isEmpty() ? null : database, mode);
+                new PreparedStatement.Source(text, database.isEmpty() ? null : database, mode, collation);
         ServerStatement statement =
                 new ServerStatement(id, session.restoreStatement(source, parameterCount), parameterTypes, owner);
         statement.longDataFailure = longDataFailure;
@@ -193,6 +197,9 @@ final class ServerStatement {
         out.writeBoolean(source.mode().noBackslashEscapes());
         out.writeBoolean(source.mode().ansiQuotes());
         out.writeBoolean(source.mode().ignoreSpace());
+        if (source.collation() != null) {
+            out.writeString(source.collation().getSqlName());
+        }
         owner.recorder().putEntry(getStateKey(0), out.toByteArray());
     }
 

@@ -41,6 +41,7 @@ public final class Binding {
     private final Set<Node> foldedTests = Collections.newSetFromMap(new IdentityHashMap<>(1));
 
     private int volatileCount;
+    private boolean guardsParameterCollation;
 
     public Binding(EvaluationContext context, boolean usesVersion2Types) {
         this.context = context;
@@ -110,8 +111,17 @@ public final class Binding {
     public Expression bindInput(Coercibility stringCoercibility, Function<EvaluationContext, @Nullable Object> source) {
         return bindInput(
                 stringCoercibility,
-                stringCoercibility == Coercibility.SYSCONST ? Collation.UTF8MB3_GENERAL_CI : getConnectionCollation(),
+                stringCoercibility == Coercibility.SYSCONST ? Collation.UTF8MB3_GENERAL_CI : bindParameterCollation(),
                 source);
+    }
+
+    private Collation bindParameterCollation() {
+        Collation collation = context.getSessionAccess().getParameterCollation();
+        if (!guardsParameterCollation) {
+            guardsParameterCollation = true;
+            guards.add(execution -> execution.getSessionAccess().getParameterCollation() == collation);
+        }
+        return collation;
     }
 
     private Expression bindInput(

@@ -44,9 +44,14 @@ public final class ClientText {
 
     /** Returns what MySQL assigns to a column of {@code type} for the literal or parameter {@code value}. */
     public static @Nullable Object convertForColumn(
-            @Nullable Object value, String columnName, ColumnType type, EvaluationContext context) {
+            @Nullable Object value,
+            boolean isParameter,
+            String columnName,
+            ColumnType type,
+            EvaluationContext context) {
+        SessionAccess session = context.getSessionAccess();
         CharacterSet source =
-                context.getSessionAccess().getConnectionCollation().getCharacterSet();
+                (isParameter ? session.getParameterCollation() : session.getConnectionCollation()).getCharacterSet();
         if (source == CharacterSet.UTF8MB4 || !(value instanceof Text text)) {
             return value;
         }

@@ -15,6 +15,9 @@ public interface SessionAccess {
 
     Collation getConnectionCollation();
 
+    /** Returns the collation of text parameters, whose character set is that of the connection at execution. */
+    Collation getParameterCollation();
+
     @Nullable
     Object getSystemVariable(String name, boolean global);
 

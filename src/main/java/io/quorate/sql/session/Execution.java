@@ -91,7 +91,10 @@ final class Execution implements ExecutionContext, StatementContext {
         this.memory = runner.memory;
         this.invocation = invocation;
         this.commitTag = commitTag;
-        this.effects = new SessionEffects(session, control);
+        this.effects = new SessionEffects(
+                session,
+                control,
+                invocation.source() == null ? null : invocation.source().collation());
     }
 
     Statement getStatement() {

@@ -28,15 +28,17 @@ final class SessionEffects implements SessionAccess {
 
     private final SqlSession session;
     private final ExecutionControl control;
+    private final @Nullable Collation preparedCollation;
     private @Nullable Long assignedInsertId;
     private long skippedRowCount;
     private boolean irreversible;
     private boolean releasesNamedLock;
     private boolean stateChangesRefused;
 
-    SessionEffects(SqlSession session, ExecutionControl control) {
+    SessionEffects(SqlSession session, ExecutionControl control, @Nullable Collation preparedCollation) {
         this.session = session;
         this.control = control;
+        this.preparedCollation = preparedCollation;
     }
 
     boolean isIrreversible() {
@@ -89,7 +91,22 @@ final class SessionEffects implements SessionAccess {
 
     @Override
     public Collation getConnectionCollation() {
+        return preparedCollation == null ? getSessionCollation() : preparedCollation;
+    }
+
+    @Override
+    public Collation getParameterCollation() {
+        Collation collation = getConnectionCollation();
+        return collation.getCharacterSet() == session.getConnectionCharset() ? collation : getSessionCollation();
+    }
+
+    private Collation getSessionCollation() {
         return session.state.getSettings().getConnectionCollation();
+    }
+
+    /** Returns whether {@code collation_connection} has changed since the statement was prepared. */
+    boolean hasCollationChanged() {
+        return getConnectionCollation() != getSessionCollation();
     }
 
     @Override
@@ -133,12 +150,14 @@ final class SessionEffects implements SessionAccess {
 
     @Override
     public @Nullable Collation findVariableCollation(String name) {
-        return session.state.findVariableCollation(name);
+        return hasCollationChanged() && session.state.hasConnectionCollation(name)
+                ? getSessionCollation()
+                : session.state.findVariableCollation(name);
     }
 
     @Override
     public boolean hasConnectionCollation(String name) {
-        return session.state.hasConnectionCollation(name);
+        return !hasCollationChanged() && session.state.hasConnectionCollation(name);
     }
 
     @Override
@@ -146,7 +165,17 @@ final class SessionEffects implements SessionAccess {
             String name, @Nullable Object value, @Nullable Collation collation, boolean hasConnectionCollation) {
         checkStateChangeAllowed("@" + name + " :=");
         beginIrreversibleEffect();
-        session.state.setUserVariable(name, value, collation, hasConnectionCollation);
+        storeUserVariable(name, value, collation, hasConnectionCollation);
+    }
+
+    /** {@code hasConnectionCollation} refers to {@link #getConnectionCollation}, which can differ from the session's. */
+    void storeUserVariable(
+            String name, @Nullable Object value, @Nullable Collation collation, boolean hasConnectionCollation) {
+        if (hasConnectionCollation && hasCollationChanged()) {
+            session.state.setUserVariable(name, value, getConnectionCollation(), false);
+        } else {
+            session.state.setUserVariable(name, value, collation, hasConnectionCollation);
+        }
     }
 
     @Override

@@ -137,8 +137,9 @@ final class SqlSession implements Session {
 
     @Override
     public CompletableFuture<PreparedStatement> prepare(byte[] text) {
-        SessionStatement statement = new SessionStatement(
-                services.resolver, new PreparedStatement.Source(text, getDatabase(), getLexicalMode()), 0);
+        PreparedStatement.Source source = new PreparedStatement.Source(
+                text, getDatabase(), getLexicalMode(), state.getSettings().getConnectionCollation());
+        SessionStatement statement = new SessionStatement(services.resolver, source, 0);
         PreparationSink sink = new PreparationSink(statement, new CompletableFuture<>());
         startStatement(started -> statement.createInvocation(null, started), statement, sink);
         return sink.result();

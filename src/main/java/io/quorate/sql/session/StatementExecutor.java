@@ -85,12 +85,15 @@ final class StatementExecutor {
         }
         CharacterSet narrower = source.containsAll(target) ? target : source;
         Invocation invocation = execution.invocation;
-        if (hasInvalidText(invocation.statement().getText(), narrower)
-                || Stream.concat(
-                                Stream.<@Nullable Object[]>of(invocation.parameters()),
-                                invocation.additionalRows().stream())
-                        .flatMap(Arrays::stream)
-                        .anyMatch(value -> ClientText.isInvalid(value, narrower))) {
+        CharacterSet textCharset = execution.effects.hasCollationChanged()
+                ? execution.getConnectionCollation().getCharacterSet()
+                : narrower;
+        if (hasInvalidText(invocation.statement().getText(), textCharset)) {
+            throw ClientText.createUnsupportedError(textCharset);
+        }
+        if (Stream.concat(Stream.<@Nullable Object[]>of(invocation.parameters()), invocation.additionalRows().stream())
+                .flatMap(Arrays::stream)
+                .anyMatch(value -> ClientText.isInvalid(value, narrower))) {
             throw ClientText.createUnsupportedError(narrower);
         }
     }
@@ -192,7 +195,7 @@ final class StatementExecutor {
         Object value = Conversions.encodeSignedness(source.evaluate(execution), source.type());
         boolean hasConnectionCollation =
                 Conversions.hasConnectionCollation(node, operand, execution.getConnectionCollation());
-        return () -> session.state.setUserVariable(
+        return () -> execution.effects.storeUserVariable(
                 name, value, Conversions.findVariableCollation(operand), hasConnectionCollation);
     }
 
@@ -233,7 +236,7 @@ final class StatementExecutor {
     }
 
     private String markDefaults(String ddl) {
-        return session.state.getSettings().getConnectionCollation().getCharacterSet() == CharacterSet.LATIN1
+        return execution.getConnectionCollation().getCharacterSet() == CharacterSet.LATIN1
                 ? TokenCursor.introduceLatin1Defaults(ddl, execution.getLexicalMode())
                 : ddl;
     }

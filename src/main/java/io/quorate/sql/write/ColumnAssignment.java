@@ -100,7 +100,11 @@ record ColumnAssignment(int position, @Nullable Evaluator source) {
                 position,
                 source != null && isClientText
                         ? (row, context) -> ClientText.convertForColumn(
-                                source.evaluate(row, context), column.name(), column.type(), context)
+                                source.evaluate(row, context),
+                                value instanceof Node.Parameter,
+                                column.name(),
+                                column.type(),
+                                context)
                         : source);
     }
 

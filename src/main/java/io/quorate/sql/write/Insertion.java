@@ -87,7 +87,7 @@ final class Insertion {
             for (int i = 0; i < values.length; i++) {
                 Column column = table.getColumn(plan.positions()[i]);
                 Object value = plan.query() == null
-                        ? ClientText.convertForColumn(values[i], column.name(), column.type(), context)
+                        ? ClientText.convertForColumn(values[i], false, column.name(), column.type(), context)
                         : values[i];
                 row[plan.positions()[i]] = coerceValue(value, plan.positions()[i]);
             }

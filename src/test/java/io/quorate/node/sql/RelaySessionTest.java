@@ -51,6 +51,7 @@ import io.quorate.store.payload.WriteEntryBuilder;
 import io.quorate.testing.ClusterFixture;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -536,6 +537,37 @@ class RelaySessionTest {
                         .getType())
                 .isEqualTo(Responses.OK);
         assertCounterEquals(17 << 20);
+    }
+
+    /** An earlier release records a statement without its collation, and then the session's applies. */
+    @ParameterizedTest
+    @CsvSource({"true, 11", "false, 10"})
+    void restoresCollationOfPreparedStatement(boolean hasCollation, int expectedCounter) throws InterruptedException {
+        StreamClient first = attachSession(1, 1);
+        PacketWriter prepare =
+                new PacketWriter().writeByte(Command.STMT_PREPARE).writeString("UPDATE t SET n = 10 + ('a' = 'A')");
+        first.sendMessage(new Request(2, Request.FIRST_ATTEMPT, 0, new Packet(prepare.drainBytes(), 1)));
+        Map<Long, byte[]> entries =
+                new HashMap<>(((Response) readMessage(first)).update().entries());
+        entries.putAll(executeQuery(first, "SET NAMES utf8mb4 COLLATE utf8mb4_bin", Request.FIRST_ATTEMPT)
+                .update()
+                .entries());
+        if (!hasCollation) {
+            int collationBytes = 1 + Collation.DEFAULT.getSqlName().length();
+            entries.compute(1L << Integer.SIZE, (_, entry) -> Arrays.copyOf(entry, entry.length - collationBytes));
+        }
+
+        StreamClient second = sendAttach(2, 1, new SessionState(false, false, 0, 0, entries));
+        assertThat(readMessage(second)).isInstanceOf(Attached.class);
+        executeCommand(
+                second,
+                new PacketWriter()
+                        .writeByte(Command.STMT_EXECUTE)
+                        .writeInt(1)
+                        .writeByte(0)
+                        .writeInt(1));
+
+        assertCounterEquals(expectedCounter);
     }
 
     @Test
