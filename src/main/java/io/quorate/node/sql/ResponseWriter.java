@@ -134,10 +134,11 @@ final class ResponseWriter {
                     }));
             return;
         }
-        if (cursor.isExhausted()) {
+        // As in MySQL, only an incomplete fetch closes the cursor.
+        if (missingRowCount > 0) {
             statement.closeCursor();
         }
-        sendEnd(cursor.isExhausted() ? ServerStatus.LAST_ROW_SENT : ServerStatus.CURSOR_EXISTS);
+        sendEnd(missingRowCount > 0 ? ServerStatus.LAST_ROW_SENT : ServerStatus.CURSOR_EXISTS);
     }
 
     /** Ends the response with the packets written so far, of which there may be none. */

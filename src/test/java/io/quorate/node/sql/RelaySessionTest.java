@@ -51,6 +51,7 @@ import io.quorate.store.payload.WriteEntryBuilder;
 import io.quorate.testing.ClusterFixture;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -474,6 +475,34 @@ class RelaySessionTest {
         assertThat(response.stream().filter(packet -> packet.payload().length > 100_000))
                 .hasSize(expectedRowCount);
         assertThat(response.getLast().nextSequenceId()).isEqualTo(expectedRowCount + 2);
+    }
+
+    /** PHP's driver fetches until a response has fewer rows than it requested. */
+    @Test
+    void keepsCursorOpenAfterLastCompleteFetch() throws InterruptedException {
+        StreamClient connection = attachSession(1, 1);
+        executeCommand(
+                connection, new PacketWriter().writeByte(Command.STMT_PREPARE).writeString("SELECT id FROM t"));
+        executeCommand(
+                connection,
+                new PacketWriter()
+                        .writeByte(Command.STMT_EXECUTE)
+                        .writeInt(1)
+                        .writeByte(1)
+                        .writeInt(1));
+        List<Integer> headers = new ArrayList<>();
+
+        for (int fetchCount = 0; fetchCount < 3; fetchCount++) {
+            executeCommand(
+                            connection,
+                            new PacketWriter()
+                                    .writeByte(Command.STMT_FETCH)
+                                    .writeInt(1)
+                                    .writeInt(1))
+                    .forEach(packet -> headers.add(Byte.toUnsignedInt(packet.payload()[0])));
+        }
+
+        assertThat(headers).as("a row and its end, an empty result, an error").containsExactly(0, 0xFE, 0xFE, 0xFF);
     }
 
     /** Two routers can issue the same connection id if they run with different cluster files. */
