@@ -118,9 +118,9 @@ class DecoderFuzzTest {
     void scansMutatedStatements() {
         byte[] valid = "/* c */ KILL QUERY 12; ROLLBACK -- x\n SELECT _binary'a\\'', `b`, \"c\" # d".getBytes(UTF_8);
         int refusedCount = fuzzDecoder(List.of(valid), text -> {
-            int end = StatementScanner.findStatementEnd(text, 0, true);
+            int end = StatementScanner.findStatementEnd(text, 0, true, false);
             assertThat(StatementScanner.findNextStatement(text, end)).isBetween(end, text.length);
-            assertThat(StatementScanner.convertStatement(text, CharacterSet.LATIN1, CharacterSet.LATIN1, true))
+            assertThat(StatementScanner.convertStatement(text, CharacterSet.LATIN1, CharacterSet.LATIN1, true, false))
                     .hasSizeGreaterThanOrEqualTo(text.length);
             assertThat(StatementScanner.findKillTarget(text, 0).orElse(0)).isNotNegative();
         });

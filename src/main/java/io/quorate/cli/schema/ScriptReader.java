@@ -77,7 +77,7 @@ final class ScriptReader {
         int start = findStatementStart(characters, 0);
         while (start < text.length) {
             int end = delimiter.equals(DEFAULT_DELIMITER)
-                    ? StatementScanner.findStatementEnd(text, start, true)
+                    ? StatementScanner.findStatementEnd(text, start, true, false)
                     : text.length;
             if (end == text.length && !includeUnterminated) {
                 break;

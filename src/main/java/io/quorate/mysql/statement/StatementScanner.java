@@ -22,8 +22,8 @@ public final class StatementScanner {
     private StatementScanner() {}
 
     /** Returns the offset of the semicolon that ends the statement at {@code offset}, or the length of the text. */
-    public static int findStatementEnd(byte[] text, int offset, boolean backslashEscapes) {
-        ElementReader elements = new ElementReader(text, backslashEscapes);
+    public static int findStatementEnd(byte[] text, int offset, boolean backslashEscapes, boolean ansiQuotes) {
+        ElementReader elements = new ElementReader(text, backslashEscapes, ansiQuotes);
         int position = offset;
         while (position < text.length && (text[position] != ';' || elements.inVersionedComment)) {
             position = elements.skipElement(position);
@@ -55,14 +55,14 @@ public final class StatementScanner {
      * keeps its bytes. As in MySQL, the strings that continue it get those of the {@code connection} character set.
      */
     public static byte[] convertStatement(
-            byte[] text, CharacterSet client, CharacterSet connection, boolean backslashEscapes) {
+            byte[] text, CharacterSet client, CharacterSet connection, boolean backslashEscapes, boolean ansiQuotes) {
         ByteWriter converted = new ByteWriter(text.length);
-        ElementReader elements = new ElementReader(text, backslashEscapes);
+        ElementReader elements = new ElementReader(text, backslashEscapes, ansiQuotes);
         CharacterSet target = CharacterSet.UTF8MB4;
         boolean isIntroduced = false;
         for (int start = 0, end; start < text.length; start = end) {
             end = elements.skipElement(start);
-            boolean isString = text[start] == '\'' || text[start] == '"';
+            boolean isString = text[start] == '\'' || (text[start] == '"' && !ansiQuotes);
             if (isString && !isIntroduced) {
                 isIntroduced = hasIntroducer(text, start);
                 target = isIntroduced ? client : CharacterSet.UTF8MB4;
@@ -91,17 +91,20 @@ public final class StatementScanner {
     private static final class ElementReader {
         private final byte[] text;
         private final boolean backslashEscapes;
+        private final boolean ansiQuotes;
         private boolean inVersionedComment;
 
-        ElementReader(byte[] text, boolean backslashEscapes) {
+        ElementReader(byte[] text, boolean backslashEscapes, boolean ansiQuotes) {
             this.text = text;
             this.backslashEscapes = backslashEscapes;
+            this.ansiQuotes = ansiQuotes;
         }
 
         /** Returns the offset after the quoted text, comment, comment delimiter or single byte at {@code start}. */
         int skipElement(int start) {
             return switch (text[start]) {
-                case '\'', '"' -> skipQuoted(text, start, backslashEscapes);
+                case '\'' -> skipQuoted(text, start, backslashEscapes);
+                case '"' -> skipQuoted(text, start, backslashEscapes && !ansiQuotes);
                 case '`' -> skipQuoted(text, start, false);
                 case '#', '-', '/' -> {
                     inVersionedComment |= skipVersionPrefix(text, start) > start;
@@ -169,13 +172,21 @@ public final class StatementScanner {
         }
         if (hasPair(text, start, '/', '*')) {
             position += 2;
-            while (position < text.length && !hasPair(text, position, '*', '/')) {
-                position++;
+            // The comment of a later version may contain other comments.
+            int maxDepth = hasPair(text, start + 1, '*', '!') ? 2 : 1;
+            for (int depth = 1; depth > 0 && position < text.length; position++) {
+                if (depth < maxDepth && hasPair(text, position, '/', '*')) {
+                    depth++;
+                    position++;
+                } else if (hasPair(text, position, '*', '/')) {
+                    depth--;
+                    position++;
+                }
             }
-            return Math.min(position + 2, text.length);
+            return position;
         }
         boolean isDashComment =
-                hasPair(text, start, '-', '-') && (start + 2 == text.length || isWhitespace(text[start + 2]));
+                hasPair(text, start, '-', '-') && (start + 2 == text.length || isSpaceOrControl(text[start + 2]));
         if (isDashComment || text[start] == '#') {
             while (position < text.length && text[position] != '\n') {
                 position++;
@@ -186,6 +197,10 @@ public final class StatementScanner {
 
     private static boolean hasPair(byte[] text, int position, char first, char second) {
         return position + 1 < text.length && text[position] == first && text[position + 1] == second;
+    }
+
+    private static boolean isSpaceOrControl(byte character) {
+        return (character >= 0 && character <= ' ') || character == 0x7F;
     }
 
     private static boolean isWhitespace(byte character) {

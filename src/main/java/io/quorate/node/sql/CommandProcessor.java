@@ -171,7 +171,11 @@ final class CommandProcessor {
 
     private void executeQuery(byte[] text, int start, Interceptor interceptor) {
         int end = multiStatements
-                ? StatementScanner.findStatementEnd(text, start, !session.isNoBackslashEscapes())
+                ? StatementScanner.findStatementEnd(
+                        text,
+                        start,
+                        !session.isNoBackslashEscapes(),
+                        session.getLexicalMode().ansiQuotes())
                 : text.length;
         int next = StatementScanner.findNextStatement(text, end);
         ResultSink sink = response.createTextSink(next < text.length ? next : 0);
@@ -261,7 +265,8 @@ final class CommandProcessor {
                         text,
                         session.getClientCharset(),
                         session.getConnectionCharset(),
-                        !session.isNoBackslashEscapes())
+                        !session.isNoBackslashEscapes(),
+                        session.getLexicalMode().ansiQuotes())
                 : text;
     }
 }

@@ -22,6 +22,10 @@ class StatementScannerTest {
                 "SELECT /* ; ' */ 1",
                 "SELECT -- ;'\n 1",
                 "SELECT # ;\n 1",
+                "SELECT 1 --\1 ; DELETE FROM t\n",
+                "SELECT 1 --\177 ;\n",
+                "SELECT 1 /*!99999 /* a */ ; SELECT 3 */",
+                "SELECT 1 /* /* a */",
                 "SELECT 1--1",
                 "SELECT 4/2",
                 "/*!40000 SELECT '*/;' */",
@@ -32,16 +36,23 @@ class StatementScannerTest {
             })
     void endsStatementAtFirstSemicolonOutsideQuotesAndComments(String statement) {
         byte[] text = (statement + "; SELECT ';'").getBytes(UTF_8);
-        int end = StatementScanner.findStatementEnd(text, 0, true);
+        int end = StatementScanner.findStatementEnd(text, 0, true, false);
         assertThat(end).isEqualTo(statement.length());
         assertThat(StatementScanner.findNextStatement(text, end)).isEqualTo(end + 2);
     }
 
     @Test
+    void treatsBackslashAsTextInIdentifierUnderAnsiQuotes() {
+        byte[] text = "SELECT \"a\\\"; SELECT 1".getBytes(UTF_8);
+        assertThat(StatementScanner.findStatementEnd(text, 0, true, true)).isEqualTo(11);
+        assertThat(StatementScanner.findStatementEnd(text, 0, true, false)).isEqualTo(text.length);
+    }
+
+    @Test
     void treatsBackslashAsTextUnderNoBackslashEscapes() {
         byte[] text = "SELECT 'a\\'; SELECT 1".getBytes(UTF_8);
-        assertThat(StatementScanner.findStatementEnd(text, 0, false)).isEqualTo(11);
-        assertThat(StatementScanner.findStatementEnd(text, 0, true)).isEqualTo(text.length);
+        assertThat(StatementScanner.findStatementEnd(text, 0, false, false)).isEqualTo(11);
+        assertThat(StatementScanner.findStatementEnd(text, 0, true, false)).isEqualTo(text.length);
     }
 
     @ParameterizedTest
@@ -62,7 +73,11 @@ class StatementScannerTest {
     @Test
     void convertsLatin1ExceptInBinaryLiterals() {
         byte[] converted = StatementScanner.convertStatement(
-                "SELECT 'é', _binary 'é' AS é".getBytes(ISO_8859_1), CharacterSet.LATIN1, CharacterSet.LATIN1, true);
+                "SELECT 'é', _binary 'é' AS é".getBytes(ISO_8859_1),
+                CharacterSet.LATIN1,
+                CharacterSet.LATIN1,
+                true,
+                false);
         assertThat(new String(converted, ISO_8859_1)).isEqualTo("SELECT 'Ã©', _binary 'é' AS Ã©");
     }
 
@@ -72,7 +87,8 @@ class StatementScannerTest {
                 "SELECT /*!40000 _binary'é', 'é' */".getBytes(ISO_8859_1),
                 CharacterSet.LATIN1,
                 CharacterSet.LATIN1,
-                true);
+                true,
+                false);
         assertThat(new String(converted, ISO_8859_1)).isEqualTo("SELECT /*!40000 _binary'é', 'Ã©' */");
     }
 
@@ -82,7 +98,8 @@ class StatementScannerTest {
                 "SELECT N'é', _binary'é''é' 'é', 'é' IN'é'".getBytes(ISO_8859_1),
                 CharacterSet.LATIN1,
                 CharacterSet.LATIN1,
-                true);
+                true,
+                false);
         assertThat(new String(converted, ISO_8859_1)).isEqualTo("SELECT N'é', _binary'é''é' 'é', 'Ã©' IN'Ã©'");
     }
 }
