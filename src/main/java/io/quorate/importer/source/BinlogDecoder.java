@@ -36,7 +36,7 @@ public final class BinlogDecoder {
     private static final int TABLE_ID_BYTES = 6;
     private static final int MAX_EXCERPT_LENGTH = 200;
     private static final Pattern STATEMENT_WITHOUT_EFFECT = Pattern.compile(
-            "(?is)(/\\*[^!].*?\\*/|\\s)*+(SAVEPOINT|GRANT|REVOKE|FLUSH|ANALYZE|OPTIMIZE|REPAIR|SET\\s+(PASSWORD|DEFAULT)|(CREATE|ALTER|DROP|RENAME)\\s+(USER|ROLE))\\b");
+            "(?is)(/\\*(?!!).*?\\*/|(--|#)[^\\n]*+|\\s)*+(SAVEPOINT|GRANT|REVOKE|FLUSH|ANALYZE|OPTIMIZE|REPAIR|SET\\s+(PASSWORD|DEFAULT)|(CREATE|ALTER|DROP|RENAME)\\s+(USER|ROLE))\\b");
 
     /** After a restart, MySQL logs this for each MEMORY table, with the default database of the session that opens it. */
     private static final Pattern QUALIFIED_TRUNCATE = Pattern.compile("TRUNCATE TABLE `(?:[^`]|``)++`\\.");

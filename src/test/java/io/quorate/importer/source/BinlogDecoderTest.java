@@ -13,12 +13,14 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BinlogDecoderTest {
     /** The flags, the SQL mode, the catalog, and the code of the character sets. */
@@ -54,6 +56,13 @@ class BinlogDecoderTest {
     void passesDdlOnAnotherDatabase(String database, short collationId, Charset charset, String sql)
             throws IOException {
         decodeStatement(database, collationId, sql.getBytes(charset));
+        assertThat(transactions).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"/* a */", "/**/", "-- a\n", "# a\n"})
+    void passesMaintenanceStatementAfterComment(String comment) throws IOException {
+        decodeStatement("shop", (short) 255, (comment + "ANALYZE TABLE shop.t").getBytes(StandardCharsets.UTF_8));
         assertThat(transactions).hasSize(1);
     }
 
