@@ -10,6 +10,8 @@ SELECT DATE '2024-02-29', TIME '10:11:12.50', TIMESTAMP '2024-02-29 10:11:12.123
 --> (2024-02-29|10:11:12.50|2024-02-29 10:11:12.123) [DATE, TIME, DATETIME]
 SELECT 1 /* comment */ + /*! 2 + */ /*!99999 100 + */ /*!50000 4 + */ 8 -- trailing
 --> (15) [INT]
+SELECT 1 /*!99999 /* nested */ + 100 */ + 2
+--> (3) [INT]
 SELECT 1--1, 1 - -1, - - 1.0, +1, -(1), 2 # trailing
 --> (2|2|1.0|1|-1|2) [INT, INT, DECIMAL, INT, INT, INT]
 SELECT 1 a, 2 AS b, 3 'c', 4 AS "d", 5 `e f`, 6 user, 7 AS date, 8 comment FROM DUAL

@@ -364,7 +364,7 @@ final class Lexer {
 
     private boolean skipComment() {
         int first = peekByte(0);
-        if (first == '#' || (first == '-' && peekByte(1) == '-' && peekByte(2) <= ' ')) {
+        if (first == '#' || (first == '-' && peekByte(1) == '-' && (peekByte(2) <= ' ' || peekByte(2) == 0x7F))) {
             while (position < limit && text[position] != '\n') {
                 position++;
             }
@@ -383,7 +383,8 @@ final class Lexer {
         int commentStart = position;
         position += 2;
         boolean hint = peekByte(0) == '+';
-        if (peekByte(0) == '!') {
+        boolean versioned = peekByte(0) == '!';
+        if (versioned) {
             start = ++position;
             skipDigits();
             if (position - start < VERSION_DIGITS) {
@@ -395,15 +396,24 @@ final class Lexer {
             }
         }
         start = position;
-        while (!startsWith("*/")) {
-            if (++position >= limit) {
-                throw createSyntaxError(text, commentStart, limit);
-            }
-        }
+        skipToCommentEnd(commentStart, versioned);
         if (hint && getText().matches("(?is).*(SET_VAR|MAX_EXECUTION_TIME).*")) {
             throw SqlException.unsupported("the optimizer hints SET_VAR and MAX_EXECUTION_TIME");
         }
         position += 2;
+    }
+
+    private void skipToCommentEnd(int commentStart, boolean allowsNesting) {
+        while (!startsWith("*/")) {
+            if (allowsNesting && startsWith("/*")) {
+                position += 2;
+                skipToCommentEnd(commentStart, false);
+                position++;
+            }
+            if (++position >= limit) {
+                throw createSyntaxError(text, commentStart, limit);
+            }
+        }
     }
 
     private void skipSpace() {
