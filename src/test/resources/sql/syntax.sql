@@ -164,7 +164,7 @@ CREATE TABLE x (id INT PRIMARY KEY) ENGINE=MyISAM
 --> error 1235
 CREATE TABLE x (id DECIMAL(99) PRIMARY KEY)
 --> error 1426
-ALTER TABLE t DROP s, ADD s INT
+ALTER TABLE t ADD b BIT(8), ADD KEY (b(1))
 --> error 1235
 SET autocommit = 1, sql_mode = 'ANSI'
 --> error 1235
