@@ -3,6 +3,7 @@ package io.quorate.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.quorate.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -21,6 +22,16 @@ class PreparationTest extends EngineTestBase {
         assertThatThrownBy(() -> first.prepare("SELECT * FROM missing")).hasMessageContaining("missing");
 
         assertThat(first.execute("SHOW ERRORS")).startsWith("Error|1146|");
+    }
+
+    @Test
+    void clearsWarningsOfEarlierStatement() {
+        first.execute("SELECT 1 / 0");
+        first.prepare("SELECT * FROM t");
+        String warnings = first.execute("SHOW WARNINGS");
+
+        ExpectedFailure.assertStillFails(
+                "bug-rare-statement-differences", () -> assertThat(warnings).doesNotContain("1365"));
     }
 
     @Test
