@@ -16,7 +16,7 @@ The differential tests found three cases in seeds 910000 to 910039. A model then
 **Cost.** The patterns stay in `Temporals` for migrations below group version 3, and for [expressions that were defined then](bug-year-is-signed.md).
 
 **Open.** A comparison of 4,200 statements with randomly edited dates and times left two kinds of difference, for which there was no time. MySQL stores a `TIME` for some malformed dates, such as
-`'20200100T030005'` and `'-2020-01-02 03:04:05+02:00'`, which get error 1292 here. It rejects an offset in the year 1020, which is applied here.
+`'20200100T030005'` and `'-2020-01-02 03:04:05+02:00'`, which get error 1292 here. For an offset in the year 1020, which is applied here, it stores a zero date even in strict mode; that is a defect of MySQL.
 `MysqlDifferenceTest.storesTimeOfDateWithZeroDay` is the expected failure.
 
 **Tests.** `control-characters.sql` in `RecordedStatementTest`, `MysqlDifferenceTest.rejectsStringWithControlCharacterLikeMysql`, `AlterStatementIT.rejectsCheckOfInvalidNumbersLikeMysql`, and

@@ -44,3 +44,10 @@ From the code only: a slow name lookup of a dead non-member may block a router's
 | `status` advises `resume` after a restore | [Fixed](bug-status-advises-resume-after-restore.md). |
 | A `retry` after an early `complete` is not postponed | True, and no bug. A retry keeps the last acknowledged settings, of `complete` as of `throttle`. Postponing it again would let `retry --wait` after a failed `complete --wait` exit with 0 on the old layout. `StoredMigrationsTest.retriesWithTheLastRateLimitAndPostponement` tests both orders. |
 | A queued `CHECK` or `AUTO_INCREMENT` change of 0.1.0 waits for the upgrade | [Intended](bug-upgrade-from-version-1-rolls-back-migration.md): 0.1.0 cannot apply it, and a group that upgrades from there goes straight to version 3. `MigrationStartTest` covers the wait; it was not run on real processes. |
+
+## Open leads from the tests of 445575f
+
+- Repeated large transactions under a new unique key might keep a majority from being ready, and over 10,000 conflicts are untested.
+- Two recoveries rank statuses of different instants, so both might retire.
+- After a restore to a time before a rollout and its revert, later rollouts wait behind the revert.
+- Untested: lost unsynced writes, several routers at once, and P4's bound with slow disks.

@@ -52,4 +52,12 @@ Models that tested the SQL engine and the importer left these suspicions without
 | `ROW_COUNT()` after `COM_PING` and `COM_INIT_DB`; `LIMIT ?` with NULL; an empty preparation; `SHOW ERRORS` after a failed one | [Fixed](bug-protocol-command-results.md) |
 | `RELEASE_LOCK` gets error 1041 | [Fixed](bug-overload-refuses-lock-release.md) |
 | `SELECT 1;;SELECT 2` runs both statements | Reproduced; MySQL runs the first and gives 1064. No change: each statement runs once and in order, and scripts that work would fail. |
-| A query that ends in a NUL byte gets 1064 | Reproduced; MySQL ignores the byte. Not fixed. |
+| A query that ends in a NUL byte gets 1064 | Reproduced; MySQL ignores the byte. [Open](bug-rare-statement-differences.md). |
+
+Not followed; each was seen once or only read:
+
+- Other errors than MySQL's: 1213 for a `REPLACE` under a snapshot that is older than a new index, 1099 for a write under a `READ` lock in a read-only session, and none for a write after `SET autocommit = 1` ends a read-only transaction.
+- `FIND_IN_SET(@v, TRIM(latin1_column))` matches a non-ASCII value that MySQL does not, and an upsert under `auto_increment_increment` left another next id.
+- 2,500 transactions on one row took 23 s. With 512 long statements waiting, `SHOW VARIABLES` gets 1041. SQLAlchemy's JSON accessors get 1235.
+- mysql-connector-python returns prepared table names as bytes, and its C extension cannot log in without TLS.
+- A failover of an import's source behind one address starts no new verification.
