@@ -18,6 +18,8 @@ import io.quorate.schema.SqlException;
 import io.quorate.schema.StoredExpression;
 import io.quorate.schema.TableDefinition;
 import io.quorate.schema.codec.RowCodec;
+import io.quorate.schema.value.Binary;
+import io.quorate.schema.value.EnumValue;
 import io.quorate.schema.value.Text;
 import io.quorate.sql.ddl.CreateTable;
 import io.quorate.sql.ddl.DdlParser;
@@ -118,6 +120,19 @@ class ConversionVersionTest {
                 .extracting(StoredExpression::version)
                 .containsExactly(
                         ConversionVersion.V2, ConversionVersion.V3, ConversionVersion.V2, ConversionVersion.V3);
+    }
+
+    @Test
+    void decodesABinaryLabelOnlyFromVersion3() {
+        MigrationPlan plan = planChange(createTable("id INT PRIMARY KEY, b BLOB"), "MODIFY b ENUM('x', 'é')");
+        Binary label = new Binary(Text.of("é").bytes());
+
+        assertThat(((EnumValue) convertRow(plan, ConversionVersion.V3, 1L, label)[1]).index())
+                .isEqualTo(2);
+        assertThatThrownBy(() -> convertRow(plan, ConversionVersion.V2, 1L, label))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.NOT_SUPPORTED);
+        assertThatThrownBy(() -> convertRow(plan, ConversionVersion.V3, 1L, new Binary(new byte[] {(byte) 0xe9})))
+                .isInstanceOf(SqlException.class);
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.quorate.schema.value;
 
 import io.quorate.schema.Column;
 import io.quorate.schema.ColumnType;
+import io.quorate.schema.ConversionVersion;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.TypeKind;
@@ -154,6 +155,12 @@ public final class ColumnConversion {
         if (source.hasCollation() && target.kind().isBinary()) {
             return new Binary(
                     source.collation().getCharacterSet().encodeText(new Text(ValueFormat.toBytes(value, 0, zone))));
+        }
+        // Unlike a literal or a parameter, a stored binary string is always in the character set of the labels.
+        if (value instanceof Binary
+                && target.kind().isEnumOrSet()
+                && ConversionVersion.getCurrent().isAtLeast(ConversionVersion.V3)) {
+            return StringCoercion.toText(value, target, zone);
         }
         if (value instanceof EnumValue member && target.kind().isEnumOrSet() && target.kind() != source.kind()) {
             return member.label();

@@ -88,4 +88,17 @@ class MigrationChangeIT {
                 .mapToObj(i -> "UPDATE filler SET content = REPEAT('%d', %d)".formatted(i % 10, valueBytes))
                 .toArray(String[]::new));
     }
+
+    @Test
+    void revertsTheConversionOfLabelsToBinaryStrings() throws SQLException {
+        MigratingTable table = new MigratingTable(CLUSTER);
+        table.executeOnBothTables(
+                "ALTER TABLE items ADD e ENUM('x','é'), ADD l ENUM('x','é') CHARSET latin1, ADD s SET('x','é')",
+                "UPDATE items SET e = 'é', l = 'é', s = 'x,é' WHERE id < 3");
+        table.startMigration("MODIFY e VARBINARY(9), MODIFY l BLOB, MODIFY s VARBINARY(9)", "--wait");
+
+        table.runControl("revert", "--wait").assertExitCode(0);
+
+        table.assertEqualsExpected();
+    }
 }

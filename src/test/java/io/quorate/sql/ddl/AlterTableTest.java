@@ -2,7 +2,6 @@ package io.quorate.sql.ddl;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.quorate.schema.ByteWriter;
@@ -15,7 +14,6 @@ import io.quorate.schema.codec.RowConverter;
 import io.quorate.schema.value.Binary;
 import io.quorate.schema.value.EnumValue;
 import io.quorate.schema.value.Text;
-import io.quorate.testing.ExpectedFailure;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
@@ -125,12 +123,10 @@ class AlterTableTest {
         RowConverter converter = new RowConverter(source, target, ZoneOffset.UTC);
         ByteWriter converted = new ByteWriter();
 
-        ExpectedFailure.assertStillFails("bug-revert-of-binary-labels", () -> {
-            assertThatCode(() -> converter.convertRow(row, 0, row.length, converted))
-                    .doesNotThrowAnyException();
-            assertThat(((EnumValue) new RowCodec(target).decodeRow(converted.toByteArray())[1]).index())
-                    .isEqualTo(2);
-        });
+        converter.convertRow(row, 0, row.length, converted);
+
+        assertThat(((EnumValue) new RowCodec(target).decodeRow(converted.toByteArray())[1]).index())
+                .isEqualTo(2);
     }
 
     private static TableDefinition planTarget(String actions) {
