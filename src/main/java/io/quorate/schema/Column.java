@@ -62,6 +62,10 @@ public record Column(
         return new Column(newId, name, type, nullable, defaultValue, onUpdateCurrentTimestamp, comment, initialValue);
     }
 
+    Column withComment(String newComment) {
+        return new Column(id, name, type, nullable, defaultValue, onUpdateCurrentTimestamp, newComment, initialValue);
+    }
+
     public Column withName(String newName) {
         return new Column(id, newName, type, nullable, defaultValue, onUpdateCurrentTimestamp, comment, initialValue);
     }

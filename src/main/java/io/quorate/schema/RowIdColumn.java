@@ -4,7 +4,10 @@ import io.quorate.schema.value.Binary;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
 
 /**
  * The hidden primary key of a table that has no declared key to take that role. Its column follows the declared ones.
@@ -39,6 +42,40 @@ public final class RowIdColumn {
             columns.add(Column.of(primaryKey.columnIds().getFirst(), NAME, TYPE, false));
         }
         return columns;
+    }
+
+    /** Returns {@code target} with the column ids of the declared {@code formerKey} as the comment of its hidden column. */
+    public static TableDefinition recordFormerKey(TableDefinition target, IndexDefinition formerKey) {
+        List<Column> columns = new ArrayList<>(target.columns());
+        String columnIds = formerKey.columnIds().stream().map(String::valueOf).collect(Collectors.joining(","));
+        columns.add(columns.removeLast().withComment(columnIds));
+        return target.withColumns(columns);
+    }
+
+    /** Returns {@code column} of a changed layout, with the record of the former key if it is the hidden one of {@code source}. */
+    public static Column inheritFormerKey(TableDefinition source, Column column) {
+        return findIn(source)
+                .filter(previous -> previous.id() == column.id())
+                .map(previous -> column.withComment(previous.comment()))
+                .orElse(column);
+    }
+
+    /** Returns the columns of {@code table} without the comment that {@link #recordFormerKey} adds. */
+    public static List<Column> omitFormerKey(TableDefinition table) {
+        return table.columns().stream()
+                .map(column -> column.name().equals(NAME) ? column.withComment("") : column)
+                .toList();
+    }
+
+    /** Returns whether the recorded former key has a column that {@code table} no longer has. */
+    public static boolean holdsDroppedColumn(TableDefinition table) {
+        return findIn(table).map(Column::comment).filter(columnIds -> !columnIds.isEmpty()).stream()
+                .flatMap(columnIds -> Arrays.stream(columnIds.split(",", -1)))
+                .anyMatch(id -> table.findColumnById(Integer.parseInt(id)).isEmpty());
+    }
+
+    public static Optional<Column> findIn(TableDefinition table) {
+        return isIn(table) ? table.findColumnById(table.primaryKey().columnIds().getFirst()) : Optional.empty();
     }
 
     /** Appends the bytes that precede the former key in an id. */

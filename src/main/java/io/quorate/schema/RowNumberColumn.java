@@ -1,5 +1,6 @@
 package io.quorate.schema;
 
+import io.quorate.schema.value.Binary;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +23,8 @@ public final class RowNumberColumn {
     /** The name of a user's column cannot end with a space. */
     private static final String NAME = "row number ";
 
+    private static final ColumnType ROW_ID_NUMBER_TYPE = ColumnType.of(TypeKind.VARBINARY, 2 * (1 + Long.BYTES), 0);
+
     private RowNumberColumn() {}
 
     public static Optional<Column> findIn(TableDefinition table) {
@@ -34,8 +37,31 @@ public final class RowNumberColumn {
      * the column of another migration. It is NULL in a row that has no number yet.
      */
     public static TableDefinition addTo(TableDefinition table, String migrationId) {
+        return addTo(table, migrationId, ColumnType.BIGINT_UNSIGNED);
+    }
+
+    /** Like {@link #addTo}, for numbers that need not be consecutive and so leave the table's counter alone. */
+    public static TableDefinition addForRowIds(TableDefinition table, String migrationId) {
+        return addTo(table, migrationId, ROW_ID_NUMBER_TYPE);
+    }
+
+    /** Returns whether {@code table} has the column of {@link #addForRowIds}. */
+    public static boolean isForRowIds(TableDefinition table) {
+        return findIn(table).filter(column -> column.type().kind().isBinary()).isPresent();
+    }
+
+    /** Returns a value of such a column. Values sort by the primary's {@code epoch}, and then by {@code sequence}. */
+    public static Binary encodeRowIdNumber(long epoch, long sequence) {
+        ByteWriter output = new ByteWriter();
+        output.writeBytes(RowIdColumn.encodeNumber(epoch).bytes());
+        output.writeBytes(RowIdColumn.encodeNumber(sequence).bytes());
+        return new Binary(output.toByteArray());
+    }
+
+    private static TableDefinition addTo(TableDefinition table, String migrationId, ColumnType type) {
         return findIn(table)
-                        .filter(column -> column.comment().equals(migrationId))
+                        .filter(column -> column.comment().equals(migrationId)
+                                && column.type().equals(type))
                         .isPresent()
                 ? table
                 : appendColumn(
@@ -43,7 +69,7 @@ public final class RowNumberColumn {
                         new Column(
                                 table.nextColumnId(),
                                 NAME,
-                                ColumnType.BIGINT_UNSIGNED,
+                                type,
                                 true,
                                 new ColumnDefault.None(),
                                 false,
@@ -53,7 +79,11 @@ public final class RowNumberColumn {
 
     /** Returns {@code table}, which has the column, with the number 1 in each row without one. For checks of the other columns. */
     public static TableDefinition addWithPlaceholder(TableDefinition table) {
-        return appendColumn(table, findIn(table).orElseThrow().withInitialValue(1L));
+        return appendColumn(
+                table,
+                findIn(table)
+                        .orElseThrow()
+                        .withInitialValue(isForRowIds(table) ? encodeRowIdNumber(1, 1) : (Object) 1L));
     }
 
     private static TableDefinition appendColumn(TableDefinition table, Column column) {
@@ -76,7 +106,12 @@ public final class RowNumberColumn {
 
     /** Returns {@code target} with a {@link RowIdColumn} that continues the row number column of {@code source}. */
     public static TableDefinition linkRowIdColumn(TableDefinition source, TableDefinition target) {
-        return linkColumn(source, target, target.columns().size() - 1);
+        TableDefinition linked = linkColumn(
+                source,
+                target.withColumns(RowIdColumn.omitFormerKey(target)),
+                target.columns().size() - 1);
+        // New row ids change the entries of every index.
+        return new TableChange(source, linked).planTarget(false);
     }
 
     private static TableDefinition linkColumn(TableDefinition source, TableDefinition target, int position) {

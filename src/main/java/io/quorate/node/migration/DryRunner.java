@@ -116,7 +116,7 @@ final class DryRunner {
 
     /** The scan converts each row with a placeholder for its number, so it cannot find that the last number does not fit. */
     private static Optional<String> findNumberingConflict(MigrationPlan plan, long rowCount) {
-        if (!plan.usesRowNumbers() || plan.target().findAutoIncrementPosition() < 0 || rowCount == 0) {
+        if (!plan.usesRowNumbers() || RowNumberColumn.isForRowIds(plan.source()) || rowCount == 0) {
             return Optional.empty();
         }
         Column column = plan.target().columns().get(plan.target().findAutoIncrementPosition());

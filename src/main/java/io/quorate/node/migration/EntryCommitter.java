@@ -49,7 +49,11 @@ final class EntryCommitter {
 
     /** Like {@link #runCutOver} for an {@code action} that no open transaction survives, and that may reset the table's counter. */
     CompletableFuture<@Nullable Void> runWithWritesHeld(long tableId, HeldAction action) {
-        return runWhenDrained(() -> engine.get().holdWrites(tableId), true, action);
+        return runWithWritesHeld(tableId, true, action);
+    }
+
+    CompletableFuture<@Nullable Void> runWithWritesHeld(long tableId, boolean resetsCounter, HeldAction action) {
+        return runWhenDrained(() -> engine.get().holdWrites(tableId), resetsCounter, action);
     }
 
     /**

@@ -18,6 +18,7 @@ import io.quorate.migration.shadow.Conflict;
 import io.quorate.node.replica.Replica;
 import io.quorate.replication.NodeId;
 import io.quorate.schema.ErrorCode;
+import io.quorate.schema.RowNumberColumn;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.TableDefinition;
 import io.quorate.sql.SqlEngine;
@@ -239,6 +240,7 @@ final class MigrationDriver {
                 .thenAccept(mayHold -> checkAttempt(mayHold, migration))
                 .thenCompose(_ -> committer.runWithWritesHeld(
                         table.id(),
+                        !RowNumberColumn.isForRowIds(table),
                         drained -> holdLimit
                                 .limitWait(drained.thenApply(_ -> true))
                                 .thenCompose(isDrained -> {

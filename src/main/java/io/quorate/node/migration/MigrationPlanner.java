@@ -12,6 +12,7 @@ import io.quorate.replication.Member;
 import io.quorate.schema.ConversionVersion;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.IndexDefinition;
+import io.quorate.schema.RowIdColumn;
 import io.quorate.schema.RowNumberColumn;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.TableChange;
@@ -90,7 +91,7 @@ final class MigrationPlanner {
     }
 
     MigrationPlan planChange(MigrationSpec spec, Instant time) {
-        return planLayout(spec, time).adaptToGroupVersion(store.getGroupVersion());
+        return recordFormerKey(planLayout(spec, time)).adaptToGroupVersion(store.getGroupVersion());
     }
 
     private MigrationPlan planLayout(MigrationSpec spec, Instant time) {
@@ -122,31 +123,53 @@ final class MigrationPlanner {
         TableChange change = new TableChange(source, plan.target());
         boolean addsAutoIncrement = change.addsFirstAutoIncrementColumn();
         if (addsAutoIncrement || needsNumberedRowIds(change)) {
-            TableDefinition numbered = RowNumberColumn.addTo(source, spec.id());
+            TableDefinition numbered = addsAutoIncrement
+                    ? RowNumberColumn.addTo(source, spec.id())
+                    : RowNumberColumn.addForRowIds(source, spec.id());
             // Other new columns must not get the id of the row number column.
             TableDefinition target = alter.planChange(
                             RowNumberColumn.removeFrom(numbered), time, spec.zone(), expressionVersion)
                     .target();
-            return new MigrationPlan(
-                    layoutVersion,
-                    numbered,
-                    addsAutoIncrement
-                            ? RowNumberColumn.linkAutoIncrementColumn(numbered, target)
-                            : RowNumberColumn.linkRowIdColumn(numbered, target),
-                    addsAutoIncrement ? plan.autoIncrement() : 0);
+            if (addsAutoIncrement) {
+                return new MigrationPlan(
+                        layoutVersion,
+                        numbered,
+                        RowNumberColumn.linkAutoIncrementColumn(numbered, target),
+                        plan.autoIncrement());
+            }
+            TableDefinition linked = RowNumberColumn.linkRowIdColumn(numbered, target);
+            return planCounter(new MigrationPlan(layoutVersion, numbered, linked, plan.autoIncrement()));
         }
         // ALTER TABLE rounds FLOAT defaults, and an import only adds indexes.
         TableDefinition target = isImportMigration(spec) ? plan.target().withColumns(source.columns()) : plan.target();
-        MigrationPlan planned = new MigrationPlan(layoutVersion, source, target, plan.autoIncrement());
-        return restartsCounter(planned) ? resetCounter(planned) : planned;
+        return planCounter(new MigrationPlan(layoutVersion, source, target, plan.autoIncrement()));
     }
 
-    /** The numbering resets and uses the table's counter, so no AUTO_INCREMENT column may depend on that. */
+    private MigrationPlan planCounter(MigrationPlan plan) {
+        return restartsCounter(plan) ? resetCounter(plan) : plan;
+    }
+
+    /** A rewrite removes the values of every dropped column, so it must not copy them into the row ids. */
     private boolean needsNumberedRowIds(TableChange change) {
+        boolean isRewrite = change.target().primaryKey().keyspaceId() == IndexDefinition.UNASSIGNED;
         return store.getGroupVersion().isAtLeast(GroupVersion.V3)
-                && change.hidesDroppedKeyColumn()
-                && change.source().findAutoIncrementPosition() < 0
-                && change.target().findAutoIncrementPosition() < 0;
+                && (change.hidesDroppedKeyColumn() || (isRewrite && RowIdColumn.holdsDroppedColumn(change.target())));
+    }
+
+    private MigrationPlan recordFormerKey(MigrationPlan plan) {
+        TableDefinition source = plan.source();
+        TableDefinition target = plan.target();
+        boolean hidesKey = RowIdColumn.isIn(target)
+                && !RowIdColumn.isIn(source)
+                && !new TableChange(source, target).containsRowNumber(target.primaryKey());
+        return hidesKey && store.getGroupVersion().isAtLeast(GroupVersion.V3)
+                ? new MigrationPlan(
+                        plan.layoutVersion(),
+                        source,
+                        RowIdColumn.recordFormerKey(target, source.primaryKey()),
+                        plan.autoIncrement(),
+                        plan.rules())
+                : plan;
     }
 
     private static boolean isImportMigration(MigrationSpec spec) {
@@ -164,9 +187,10 @@ final class MigrationPlanner {
     /** Returns the change that adds the row number column, or keeps it if an earlier attempt has added it. */
     MigrationPlan planNumbering(MigrationPlan plan) {
         TableDefinition table = plan.source();
-        MigrationPlan preparation =
-                new MigrationPlan(plan.layoutVersion(), RowNumberColumn.removeFrom(table), table, plan.autoIncrement());
-        return keepsRowNumbers(table) ? preparation : resetCounter(preparation);
+        boolean usesCounter = !RowNumberColumn.isForRowIds(table);
+        MigrationPlan preparation = new MigrationPlan(
+                plan.layoutVersion(), RowNumberColumn.removeFrom(table), table, usesCounter ? plan.autoIncrement() : 0);
+        return !usesCounter || keepsRowNumbers(table) ? preparation : resetCounter(preparation);
     }
 
     /** Returns whether the stored table already has the row number column of {@code numbered}. */
@@ -244,7 +268,7 @@ final class MigrationPlanner {
                 table.id(),
                 table.database(),
                 table.name(),
-                table.columns(),
+                RowIdColumn.omitFormerKey(table),
                 indexes,
                 0,
                 table.collation(),

@@ -47,8 +47,9 @@ final class PacedNumbering {
 
     /** Thread-safe. */
     String describeProgress() {
-        return "numbering the existing rows: next_number=" + Long.toUnsignedString(numbering.getNextNumber())
-                + ", scanned_rows=" + numbering.getScannedRowCount();
+        String nextNumber =
+                numbering.usesCounter() ? "next_number=" + Long.toUnsignedString(numbering.getNextNumber()) + ", " : "";
+        return "numbering the existing rows: " + nextNumber + "scanned_rows=" + numbering.getScannedRowCount();
     }
 
     /** Runs one batch, and completes when the next may start. {@code maxRowsPerSecond} is 0 for no limit. */

@@ -10,6 +10,7 @@ import io.quorate.schema.RowIdColumn;
 import io.quorate.schema.RowNumberColumn;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.TableDefinition;
+import io.quorate.schema.value.Binary;
 import io.quorate.schema.value.ColumnConversion;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -44,16 +45,23 @@ public final class RowConverter {
         }
     }
 
-    /** Computes a new {@link RowIdColumn} from the source's {@link RowNumberColumn}. */
-    private record WriteNumberedRowId(Column source, ByteWriter buffer) implements Step {
+    /** Computes a new {@link RowIdColumn} from the source's {@link RowNumberColumn}, unless {@code previousId} holds no former key. */
+    private record WriteNumberedRowId(
+            Column source, @Nullable Column previousId, ByteWriter buffer) implements Step {
         void writeField(ParsedRow row, ByteWriter output) {
-            if (!(row.readValue(source) instanceof Number number)) {
+            if (previousId != null
+                    && row.readValue(previousId) instanceof Binary id
+                    && RowIdColumn.decodeNumber(id) != 0) {
+                row.copyFields(previousId.id(), previousId.id() + 1, output);
+                return;
+            }
+            if (!(row.readValue(source) instanceof Binary number)) {
                 throw new SqlException(
                         ErrorCode.ROW_TOO_LARGE, "Row size too large: the row has no space for its hidden key");
             }
             buffer.reset();
             RowIdColumn.appendFormerKeyPrefix(buffer);
-            buffer.writeLong(number.longValue());
+            buffer.writeBytes(number.bytes());
             writeString(buffer, output);
         }
     }
@@ -135,7 +143,8 @@ public final class RowConverter {
                     : new RejectRow(target);
         }
         if (target.name().equals(RowIdColumn.NAME) && !source.name().equals(RowIdColumn.NAME)) {
-            return new WriteNumberedRowId(source, new ByteWriter());
+            return new WriteNumberedRowId(
+                    source, RowIdColumn.findIn(sourceTable).orElse(null), new ByteWriter());
         }
         ColumnChange change = new ColumnChange(source, target);
         if (change.keepsFields()) {

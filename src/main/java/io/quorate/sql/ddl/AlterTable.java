@@ -71,7 +71,7 @@ public record AlterTable(TableName table, TableClauses clauses) implements DdlSt
                 collation,
                 clauses.resolveComment(source.comment()));
         List<Column> completedColumns = TableValidator.completeTable(edited, clauses).columns().stream()
-                .map(column -> assignInitialValue(source, column, now, zone))
+                .map(column -> assignInitialValue(source, RowIdColumn.inheritFormerKey(source, column), now, zone))
                 .toList();
         TableDefinition checked = CheckListEditor.alterChecks(source, edited.withColumns(completedColumns), clauses);
         TableDefinition target = new TableChange(

@@ -1,6 +1,7 @@
 package io.quorate.sql.transaction;
 
 import io.quorate.schema.RowIdColumn;
+import io.quorate.schema.RowNumberColumn;
 import io.quorate.schema.value.Binary;
 import io.quorate.store.Cursor;
 import io.quorate.store.ReadView;
@@ -16,6 +17,12 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 final class RowIdGenerator {
     private final ConcurrentMap<Long, AtomicLong> lastNumbersByTableId = new ConcurrentHashMap<>();
+    private final AtomicLong lastRowNumber = new AtomicLong();
+
+    /** Returns a number for an existing row that no primary of another epoch generates. */
+    Binary generateRowNumber(long epoch) {
+        return RowNumberColumn.encodeRowIdNumber(epoch, lastRowNumber.incrementAndGet());
+    }
 
     Binary generateId(TableWrites writes) {
         return RowIdColumn.encodeNumber(getLastNumber(writes).incrementAndGet());

@@ -75,6 +75,11 @@ public final class RowNumbering {
         this.epoch = epoch;
     }
 
+    /** Returns whether the numbers come from the table's counter, which {@link #getNextNumber} reads. Thread-safe. */
+    public boolean usesCounter() {
+        return !table.numbersRowIds();
+    }
+
     /** Returns the next number that a row will get, as an unsigned value. Thread-safe. */
     public long getNextNumber() {
         return manager.store.getNextAutoIncrement(table.getDefinition().id());

@@ -24,6 +24,7 @@ public final class TableLayout {
     private final long version;
     private final RowCodec rowCodec;
     private final @Nullable RowCodec numberedRowCodec;
+    private final boolean numbersRowIds;
     private final KeyCodec[] keyCodecs;
     private final int[][] columnPositions;
     private final int autoIncrementPosition;
@@ -33,6 +34,7 @@ public final class TableLayout {
     public TableLayout(Catalog catalog, TableDefinition storedDefinition) {
         definition = RowNumberColumn.removeFrom(storedDefinition);
         numberedRowCodec = RowNumberColumn.findIn(storedDefinition).isPresent() ? new RowCodec(storedDefinition) : null;
+        numbersRowIds = RowNumberColumn.isForRowIds(storedDefinition);
         version = catalog.getLayoutVersion(definition.id());
         rowCodec = new RowCodec(definition);
         keyCodecs = definition.indexes().stream()
@@ -68,6 +70,11 @@ public final class TableLayout {
     @Nullable
     RowCodec getNumberedRowCodec() {
         return numberedRowCodec;
+    }
+
+    /** See {@link RowNumberColumn#isForRowIds}. */
+    boolean numbersRowIds() {
+        return numbersRowIds;
     }
 
     /** Returns the value of the {@link RowNumberColumn} in {@code image}, if the table and the row have one. */

@@ -287,10 +287,15 @@ public final class TableWrites {
     private @Nullable Object[] appendRowNumber(@Nullable LockedRow previous, @Nullable Object[] values) {
         Object number = previous == null ? null : table.readRowNumber(previous.getImage());
         @Nullable Object[] numbered = Arrays.copyOf(values, values.length + 1);
-        numbered[values.length] = number != null || !epochState.mayBeMigrating().test(writer.tableId)
-                ? number
-                : Numbers.fromUnsigned(getAutoIncrementCounter().reserveValue());
+        numbered[values.length] =
+                number != null || !epochState.mayBeMigrating().test(writer.tableId) ? number : generateRowNumber();
         return numbered;
+    }
+
+    private Object generateRowNumber() {
+        return table.numbersRowIds()
+                ? epochState.rowIds().generateRowNumber(epochState.epoch())
+                : Numbers.fromUnsigned(getAutoIncrementCounter().reserveValue());
     }
 
     private byte[] encodeRow(@Nullable LockedRow previous, @Nullable Object[] values) {

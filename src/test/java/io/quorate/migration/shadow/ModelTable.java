@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.quorate.schema.Column;
 import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.IndexPart;
+import io.quorate.schema.RowIdColumn;
+import io.quorate.schema.RowNumberColumn;
 import io.quorate.schema.TableDefinition;
 import io.quorate.schema.codec.KeyCodec;
 import io.quorate.schema.codec.RowCodec;
@@ -65,6 +67,13 @@ record ModelTable(TableDefinition definition) {
     /** Returns the text of a value of {@code row} for {@code target}. Only a string shows the fraction of a decimal. */
     private String formatValue(Map<Integer, String> row, Column target) {
         String value = row.get(target.id());
+        if (target.name().equals(RowIdColumn.NAME) && RowNumberColumn.isForRowIds(definition)) {
+            // Only the id of an inserted row stays.
+            return RowIdColumn.findIn(definition)
+                    .map(column -> row.get(column.id()))
+                    .filter(id -> !id.startsWith("00"))
+                    .orElse("00" + value);
+        }
         int scale = definition.findColumnById(target.id()).orElseThrow().type().scale();
         return value != null && scale > 0 && target.type().kind().isText() ? value + "." + "0".repeat(scale) : value;
     }

@@ -2,6 +2,7 @@ package io.quorate.migration.shadow;
 
 import io.quorate.schema.Column;
 import io.quorate.schema.RowIdColumn;
+import io.quorate.schema.RowNumberColumn;
 import io.quorate.schema.TableDefinition;
 import io.quorate.schema.TypeKind;
 import io.quorate.store.payload.WriteEntryBuilder;
@@ -161,12 +162,23 @@ final class RandomWriter {
     /** An inserted row gets a new row id and a new row number. */
     private Map<Integer, String> assignHiddenValues(Map<Integer, String> row) {
         Map<Integer, String> assigned = new HashMap<>(row);
+        boolean numbersRowIds = RowNumberColumn.isForRowIds(table.definition());
         for (Column column : table.definition().columns()) {
             if (column.name().equals(RowIdColumn.NAME)) {
+                // Half of the ids that a numbering may replace look like former keys.
+                String prefix = numbersRowIds && random.nextBoolean() ? "00" : "";
+                assigned.put(
+                        column.id(),
+                        prefix
+                                + HexFormat.of()
+                                        .formatHex(RowIdColumn.encodeNumber(++lastHiddenNumber)
+                                                .bytes()));
+            } else if (column.isHidden() && numbersRowIds) {
+                long epoch = 1L + random.nextInt(300);
                 assigned.put(
                         column.id(),
                         HexFormat.of()
-                                .formatHex(RowIdColumn.encodeNumber(++lastHiddenNumber)
+                                .formatHex(RowNumberColumn.encodeRowIdNumber(epoch, ++lastHiddenNumber)
                                         .bytes()));
             } else if (column.isHidden()) {
                 assigned.put(column.id(), String.valueOf(++lastHiddenNumber));

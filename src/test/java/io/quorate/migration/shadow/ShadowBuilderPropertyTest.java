@@ -152,6 +152,31 @@ class ShadowBuilderPropertyTest {
         runAlteration(hasRowNumbers ? RowNumberColumn.addTo(table, "m1") : table, clauses);
     }
 
+    @ParameterizedTest
+    @MethodSource("generateFewSeeds")
+    void matchesModelWhenRowNumbersReplaceAFormerKey(long seed) throws IOException {
+        configureKeyMoves(seed + (1 << 21));
+        TableDefinition generated = new RandomLayouts(random).generateSource();
+        TableDefinition table = generated.withIndexes(List.of(generated.primaryKey()));
+        boolean hasRowIds = seed % 2 == 0;
+        table = TestAlterations.alterTable(table, (hasRowIds ? "DROP PRIMARY KEY, " : "") + "ADD KEY (c1)");
+        runAlteration(RowNumberColumn.addForRowIds(table, "m1"), hasRowIds ? "FORCE" : "DROP PRIMARY KEY, DROP c0");
+    }
+
+    @ParameterizedTest
+    @MethodSource("generateFewSeeds")
+    void matchesModelWhenNumberedRowIdsAreReverted(long seed) throws IOException {
+        configureKeyMoves(seed + (1 << 22));
+        TableDefinition generated = new RandomLayouts(random).generateSource();
+        TableDefinition original = TestAlterations.alterTable(
+                generated.withIndexes(List.of(generated.primaryKey())), "DROP PRIMARY KEY, ADD KEY (c1)");
+        TableDefinition numbered = RowNumberColumn.addForRowIds(original, "m1");
+        runMigration(
+                random.nextBoolean(),
+                RowNumberColumn.linkRowIdColumn(numbered, RowNumberColumn.removeFrom(numbered)),
+                source -> TestAlterations.planInverse(original, source));
+    }
+
     private void configureKeyMoves(long seed) {
         random = new Random((seed << 8) * 0x9E3779B97F4A7C15L);
         workerCount = 3;

@@ -1,6 +1,7 @@
 package io.quorate.migration.shadow;
 
 import io.quorate.schema.RowNumberColumn;
+import io.quorate.schema.TableChange;
 import io.quorate.schema.TableDefinition;
 import io.quorate.sql.ddl.DdlParser;
 import java.time.Instant;
@@ -20,12 +21,20 @@ final class TestAlterations {
                 .target();
     }
 
-    /** If {@code source} has a row number column, {@code clauses} must add an AUTO_INCREMENT column. */
+    /** If {@code source} has a row number column, {@code clauses} must lead to the column that it is for. */
     static TableDefinition planTarget(TableDefinition source, String clauses) {
         TableDefinition target = alterTable(RowNumberColumn.removeFrom(source), clauses);
-        return (RowNumberColumn.findIn(source).isPresent()
-                        ? RowNumberColumn.linkAutoIncrementColumn(source, target)
-                        : target)
+        if (RowNumberColumn.isForRowIds(source)) {
+            target = RowNumberColumn.linkRowIdColumn(source, target);
+        } else if (RowNumberColumn.findIn(source).isPresent()) {
+            target = RowNumberColumn.linkAutoIncrementColumn(source, target);
+        }
+        return target.assignKeyspaceIds(new AtomicLong(FIRST_TARGET_KEYSPACE_ID)::getAndIncrement);
+    }
+
+    static TableDefinition planInverse(TableDefinition original, TableDefinition current) {
+        return new TableChange(original, current)
+                .planInverse()
                 .assignKeyspaceIds(new AtomicLong(FIRST_TARGET_KEYSPACE_ID)::getAndIncrement);
     }
 }

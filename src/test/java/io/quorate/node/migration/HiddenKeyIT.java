@@ -89,6 +89,35 @@ class HiddenKeyIT {
     }
 
     @Test
+    void replacesAnEarlierKeyBesideAnAutoIncrementColumn() throws SQLException {
+        MigratingTable table = new MigratingTable(CLUSTER);
+        table.executeOnBothTables(
+                "ALTER TABLE items MODIFY id INT AUTO_INCREMENT, DROP PRIMARY KEY, ADD PRIMARY KEY (id, zip), ADD KEY by_id (id)",
+                "ALTER TABLE items " + DROP_KEYS,
+                COPY_FIRST_ROWS,
+                "ALTER TABLE items DROP zip, ALGORITHM=INSTANT");
+        String insert = "INSERT INTO items (code, price, channel) VALUES ('new', 1, 'web')";
+        table.runStart("FORCE", "--dry-run").assertExitCode(0);
+        table.startMigration("FORCE", "--postpone-cut-over", "--max-rows-per-second=1");
+        ClusterFixture.waitUntil(
+                "the rows are being numbered",
+                () -> String.valueOf(table.showMigration(table.getId()).waitReason())
+                        .contains("numbering the existing rows"));
+        table.executeOnBothTables(insert);
+        table.failOver();
+        table.executeOnBothTables(insert, "DELETE FROM items WHERE id % 10 = 0");
+        table.runControl("throttle", "--max-rows-per-second=0").assertExitCode(0);
+
+        table.runControl("complete", "--wait").assertExitCode(0);
+
+        table.executeOnBothTables(insert);
+        table.assertEqualsExpected();
+        table.runControl("revert", "--no-postpone-cut-over", "--wait").assertExitCode(0);
+        table.executeOnBothTables(insert);
+        table.assertEqualsExpected();
+    }
+
+    @Test
     void addsNumberedKeyTogetherWithOtherColumn() throws SQLException {
         MigratingTable table = new MigratingTable(CLUSTER);
         table.executeSql("ALTER TABLE items " + DROP_KEYS);
