@@ -6,12 +6,17 @@ existing row keeps the bytes of its former key as its id. No statement shows the
 **Fixed.** From group version 3, a statement that drops a column of that key [numbers the rows](row-numbering.md) first, and a number replaces the former key. It keeps the zero byte in front,
 so the ids of inserted rows still follow it and `RowIdGenerator` is unchanged. Such a statement takes several times as long, and a row that is written meanwhile can change its position in an unordered scan.
 
+The first fix took its numbers from the table's counter, and so excluded tables with an `AUTO_INCREMENT` column. A number is now the primary's epoch and a sequence in its memory.
+An epoch has one primary, and epochs grow through recoveries and restores, so the numbers are distinct without a durable counter. The build relies on that and checks for no duplicates.
+
+The first fix also missed a column that is dropped after its key. The hidden column now records the column ids of the former key. The first rewrite after one of them is dropped replaces the former keys,
+as it removes the values of any dropped column. It keeps the ids of inserted rows. Numbering at every `DROP PRIMARY KEY` would reorder rows whose order clients can still see. A hash loses the order,
+can collide, and does not hide values that can be guessed.
+
 **Open.** The former key stays in two cases:
 
-- The table has an `AUTO_INCREMENT` column before or after the change. The numbering resets and uses the table's only replicated counter.
-- The key is dropped first and its column later. Numbering at every `DROP PRIMARY KEY` would reorder rows whose order clients can still see. A hash loses the order, can collide, and does not hide values that can be guessed.
+- The same statement adds an `AUTO_INCREMENT` column that is not the new key. A plan links the row number to one column only, so it takes a second rewrite (`FORCE`). Linking two was not tried.
+- The key was dropped before group version 3, so nothing records its columns. Copy the rows to a new table with `INSERT ... SELECT` and drop the old one.
 
-To remove such values, copy the rows to a new table with `INSERT ... SELECT` and drop the old one.
-
-**Tests.** `DroppedKeyValuesTest.storesNoValueOfADroppedKeyColumn` was the expected failure, and moved from `ConversionVersionTest` because it needs the planner. Its
-`...BesideAnAutoIncrementColumn` is the expected failure now. `HiddenKeyIT.dropsKeyColumnUnderWritesAndAcrossAFailover` runs the change on real processes.
+**Tests.** `DroppedKeyValuesTest` inspects the converted rows, and its `...WhileAnAutoIncrementColumnIsAdded` is the expected failure. `ShadowBuilderPropertyTest` compares the replacement and its revert
+with a model under key moves and crashes; both also passed on 30 further seeds. `HiddenKeyIT` runs the changes on real processes across a failover.
