@@ -10,6 +10,6 @@ Such a variable now has `Coercibility.VARIABLE`, which wins wherever MySQL's imp
 error 1267 for two case-insensitive collations of one character set, in programs that work today. There the column's collation still applies.
 
 **Cost.** An index on a `latin1` or `utf8mb3` column no longer serves a comparison with a `utf8mb4` variable, because that comparison has another collation.
-A variable from `UUID()`, a system value or JSON text [stays coercible](bug-set-names-breaks-user-variable.md).
+A variable from `UUID()` or a system value [stays coercible](bug-set-names-breaks-user-variable.md).
 
 `variable-character-sets.sql`, recorded from MySQL, failed without the fix. `MysqlDifferenceTest.comparesAsciiVariableWithUnicodeVariable` was the expected failure.

@@ -418,9 +418,16 @@ public final class Conversions {
                 scale);
     }
 
-    /** Returns the collation that a user variable takes from {@code operand}, or null for that of the connection. */
-    public static @Nullable Collation findVariableCollation(Expression operand) {
-        return operand.type().hasCollation() && operand.coercibility() == Coercibility.IMPLICIT
+    /** Returns the collation that a user variable takes from {@code operand}, the bound {@code node}, or null for that of the connection. */
+    public static @Nullable Collation findVariableCollation(Node node, Expression operand) {
+        if (operand.getKind() == TypeKind.JSON) {
+            return Collation.UTF8MB4_BIN;
+        }
+        boolean isJsonText = operand.getKind().isText()
+                && !operand.type().collation().isCaseInsensitive()
+                && node.containsNode(
+                        child -> child instanceof Node.Call call && call.name().startsWith("JSON_"));
+        return isJsonText || (operand.type().hasCollation() && operand.coercibility() == Coercibility.IMPLICIT)
                 ? operand.type().collation()
                 : null;
     }

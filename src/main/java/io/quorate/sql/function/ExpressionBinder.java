@@ -140,7 +140,7 @@ public final class ExpressionBinder {
         Expression operand = bindNode(node);
         boolean hasConnectionCollation =
                 Conversions.hasConnectionCollation(node, operand, binding.getConnectionCollation());
-        Collation collation = Conversions.findVariableCollation(operand);
+        Collation collation = Conversions.findVariableCollation(node, operand);
         Expression source = Conversions.toVariableValue(operand);
 
         Expression assignment = binding.markVolatile(source).withEvaluator((row, context) -> {

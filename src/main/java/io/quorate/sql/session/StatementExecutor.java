@@ -196,7 +196,7 @@ final class StatementExecutor {
         boolean hasConnectionCollation =
                 Conversions.hasConnectionCollation(node, operand, execution.getConnectionCollation());
         return () -> execution.effects.storeUserVariable(
-                name, value, Conversions.findVariableCollation(operand), hasConnectionCollation);
+                name, value, Conversions.findVariableCollation(node, operand), hasConnectionCollation);
     }
 
     private @Nullable Object evaluateNode(Node node) {
