@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.quorate.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Statements that can match no row. The expected replies are those of MySQL 8.4. */
@@ -46,6 +47,32 @@ class EmptyScanTest extends EngineTestBase {
         assertThat(first.execute(query, 0L, 0L)).isEqualTo("0");
         assertThat(first.execute(query, 1L, 0L)).isEqualTo("1");
         assertThat(first.execute(query, 0L, 1L)).isEqualTo("2");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            (@v := 2) AND 0 = 1;                 2|0|0
+            ((@v := 2) OR n) AND 0 = 1;          2|0|0
+            (n = 0 AND (@v := 2)) AND @flag = 1; 2|0|0
+            GET_LOCK('z', 0) AND @flag = 1;      7|1|0
+            0 = 1 AND (@v := 2);                 7|0|0
+            (@v := @v + 1) AND 0 = 1;            7|0|0
+            (@v := n) AND 0 = 1;                 7|0|0
+            GET_LOCK('z', 0) AND 0 = 1;          7|0|0
+            LAST_INSERT_ID(5) AND 0 = 1;         7|0|0
+            """)
+    void appliesSideEffectsThatPrecedeFalseConstant(String predicate, String expected) {
+        first.executeAll("SET @v = 7, @flag = LAST_INSERT_ID(0)", "SELECT id FROM t WHERE " + predicate);
+
+        assertThat(first.execute("SELECT @v, RELEASE_ALL_LOCKS() > 0, LAST_INSERT_ID()"))
+                .isEqualTo(expected);
+    }
+
+    @Test
+    void reportsErrorThatPrecedesFalseConstant() {
+        assertThat(first.execute("DELETE FROM t WHERE 2 = 2 AND '2x' AND 2 = 0"))
+                .isEqualTo("error 1292");
+        assertThat(first.execute("SELECT id FROM t WHERE ~0 + 1 AND 0 = 1")).isEqualTo("error 1690");
     }
 
     @Test
