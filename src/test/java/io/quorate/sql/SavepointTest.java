@@ -2,8 +2,10 @@ package io.quorate.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Savepoints that precede a transaction's first table. The expected replies are those of MySQL 8.4. */
@@ -62,6 +64,45 @@ class SavepointTest extends EngineTestBase {
 
         assertThat(first.execute("SELECT SUM(n) FROM t")).isEqualTo("0");
         assertThat(second.execute("SELECT * FROM t FOR UPDATE NOWAIT")).isEqualTo("error 3572");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            SHOW TABLES;                                               true
+            SHOW TABLE STATUS;                                         true
+            SHOW FULL COLUMNS FROM t;                                  true
+            DESCRIBE t;                                                true
+            EXPLAIN DELETE FROM t;                                     true
+            SELECT * FROM information_schema.tables LIMIT 0;           true
+            SELECT (SELECT COUNT(*) FROM information_schema.schemata); true
+            SHOW CREATE TABLE t;                                       false
+            SHOW SESSION VARIABLES;                                    false
+            SHOW FULL PROCESSLIST;                                     false
+            EXPLAIN SELECT 1;                                          false
+            """)
+    void treatsDataDictionaryAsTable(String statement, boolean keepsSnapshot) {
+        for (String begin : List.of("BEGIN", "SET autocommit = 0")) {
+            first.executeAll(begin, statement);
+            assertThat(keepsSnapshotAtRollbackToSavepoint()).as(begin).isEqualTo(keepsSnapshot);
+        }
+    }
+
+    @Test
+    void ignoresDictionaryReadBeforeTransaction() {
+        first.executeAll("SHOW TABLES", "SET autocommit = 0");
+        assertThat(keepsSnapshotAtRollbackToSavepoint()).isFalse();
+        first.executeAll("SHOW TABLES", "COMMIT");
+        assertThat(keepsSnapshotAtRollbackToSavepoint()).isFalse();
+    }
+
+    private boolean keepsSnapshotAtRollbackToSavepoint() {
+        first.executeAll("SAVEPOINT a");
+        String initialRows = first.execute("SELECT n FROM t");
+        first.executeAll("ROLLBACK TO a");
+        second.executeAll("UPDATE t SET n = n + 1");
+        String finalRows = first.execute("SELECT n FROM t");
+        first.executeAll("COMMIT");
+        return finalRows.equals(initialRows);
     }
 
     @Test

@@ -280,6 +280,9 @@ final class Execution implements ExecutionContext, StatementContext {
                         List.of(database, table), _ -> session.services.metadata.readRows(database, table, this));
         checkReplicaReadable();
         recordWork(rows.size());
+        if (DictionaryReads.isDictionaryView(database, table)) {
+            session.transactions.recordTableUse();
+        }
         return rows;
     }
 

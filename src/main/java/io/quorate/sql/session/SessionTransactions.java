@@ -138,8 +138,13 @@ final class SessionTransactions {
         if (current == null) {
             current = beginTransaction(!state.getSettings().isAutocommit(), null);
         }
-        hasUsedTable = true;
+        recordTableUse();
         return current;
+    }
+
+    /** Makes a rollback to a later savepoint of this transaction keep the snapshot and the locks. */
+    void recordTableUse() {
+        hasUsedTable = multiStatement || !state.getSettings().isAutocommit();
     }
 
     Transaction beginTransaction(boolean continuesAfterStatement, @Nullable Boolean readOnly) {
@@ -269,7 +274,7 @@ final class SessionTransactions {
                 multiStatement = true;
             }
             Savepoint added = transaction == null
-                    ? new Savepoint(name, 0, true)
+                    ? new Savepoint(name, 0, !hasUsedTable)
                     : new Savepoint(name, transaction.getUndoPosition(), !hasUsedTable && !transaction.hasSnapshot());
             long totalBytes = added.estimateBytes()
                     + savepoints.stream().mapToLong(Savepoint::estimateBytes).sum();
@@ -344,6 +349,7 @@ final class SessionTransactions {
         }
         transaction = null;
         multiStatement = false;
+        hasUsedTable = false;
         savepoints.clear();
         savepointMemory.releaseAll();
         closeUnusedImportSnapshots();

@@ -158,6 +158,9 @@ final class StatementRunner {
             outcome = preparation != null
                     ? preparation.describeColumns(execution)
                     : new StatementExecutor(this, execution).executeStatement();
+            if (preparation == null && DictionaryReads.opensTable(execution)) {
+                session.transactions.recordTableUse();
+            }
         } catch (Suspension suspension) {
             throw suspension;
         } catch (RuntimeException | StackOverflowError e) {
