@@ -38,6 +38,7 @@ Temporary scripts covered three more:
 | A negative parameter compared with a `BIT(64)` or `YEAR` | Reads it as unsigned | Not for the literal, so the filters with other types are sent as text |
 
 After a difference in one of the first three forms, the test sends MySQL the equivalent statement (`EquivalentStatements`), and passes only if that gives Quorate's answer.
+It adds 0 only to an integer or `DECIMAL` column, and expands only a list for a `BIGINT UNSIGNED` or `TIME`: a reviewer showed that `+ 0` changes the answer for `DATETIME`, `YEAR` and `JSON`.
 `REFERENCE_CONTRADICTION` bounds this at 0.2%.
 
 For the same reason MySQL runs without index ranges. Its indexes and its `=` disagree, and Quorate's must agree.

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.quorate.schema.ErrorCode;
 import io.quorate.testing.SqlAssertions;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.List;
@@ -255,6 +257,19 @@ final class ServerPair {
         }
     }
 
+    /** Returns MySQL's COLUMN_TYPE, or an empty string if table t has no such column. */
+    private String readColumnType(String columnName) {
+        try (PreparedStatement query = mysql.prepareStatement("SELECT COLUMN_TYPE FROM information_schema.COLUMNS"
+                + " WHERE TABLE_SCHEMA = DATABASE() AND TABLE_NAME = 't' AND COLUMN_NAME = ?")) {
+            query.setString(1, columnName);
+            try (ResultSet result = query.executeQuery()) {
+                return result.next() ? result.getString(1) : "";
+            }
+        } catch (SQLException e) {
+            throw new AssertionError("cannot read the type of column=" + columnName, e);
+        }
+    }
+
     private @Nullable Exemption findExemption(String sql, Outcome expected, Outcome actual) {
         if (expected instanceof Outcome.Update(long expectedCount, long _)
                 && actual instanceof Outcome.Update(long actualCount, long _)
@@ -263,7 +278,7 @@ final class ServerPair {
             // The caller compares the whole table next.
             return Exemption.UNCHANGED_ROW_COUNTED;
         }
-        if (EquivalentStatements.findEquivalent(sql, actual)
+        if (EquivalentStatements.findEquivalent(sql, actual, this::readColumnType)
                 .map(other -> callReference(other, () -> executeAndRollBack(mysql, removeIndexAccess(other), false)))
                 .filter(actual::matches)
                 .isPresent()) {
