@@ -60,4 +60,9 @@ public record CollationClause(
                 requireNonNullElse(collation, characterSet == null ? inherited : characterSet.getDefaultCollation());
         return binary ? resolved.getCharacterSet().getBinaryCollation() : resolved;
     }
+
+    /** CONVERT TO {@code target} overrides a column's attributes, except for BINARY without a character set. */
+    Collation resolveConvertedCollation(Collation target) {
+        return binary && characterSet == null ? target.getCharacterSet().getBinaryCollation() : target;
+    }
 }

@@ -27,7 +27,7 @@ final class ColumnListEditor {
     private final Collation columnCollation;
     private final ZoneId zone;
     private final List<Column> columns;
-    private final Map<Integer, TypeSpecification> declaredTypesById = new HashMap<>();
+    private final Map<Integer, ColumnSpecification> specificationsById = new HashMap<>();
 
     ColumnListEditor(TableDefinition source, TableClauses clauses, Collation tableCollation, ZoneId zone) {
         this.source = source;
@@ -137,15 +137,18 @@ final class ColumnListEditor {
     }
 
     private Column buildColumn(ColumnSpecification specification, int id) {
-        declaredTypesById.put(id, specification.type());
+        specificationsById.put(id, specification);
         return specification.buildColumn(id, columnCollation, zone);
     }
 
     /** Under CONVERT TO, MySQL sizes a changed TEXT or BLOB column by its old type, unless it has a length or the largest type. */
     private ColumnType convertType(Column column) {
         ColumnType type = column.type();
-        Collation collation = type.hasCollation() ? columnCollation : Collation.BINARY;
-        TypeSpecification declared = declaredTypesById.get(column.id());
+        ColumnSpecification specification = specificationsById.get(column.id());
+        CollationClause attributes = specification == null ? CollationClause.NONE : specification.collation();
+        Collation collation =
+                type.hasCollation() ? attributes.resolveConvertedCollation(columnCollation) : Collation.BINARY;
+        TypeSpecification declared = specification == null ? null : specification.type();
         if (declared == null || !type.kind().isLargeObject()) {
             return type.hasCollation() ? TypeSpecification.convertType(column, collation) : type;
         }
