@@ -9,6 +9,7 @@ import io.quorate.sql.access.IndexScan;
 import io.quorate.sql.expression.Binding;
 import io.quorate.sql.expression.ClientText;
 import io.quorate.sql.expression.Conversions;
+import io.quorate.sql.expression.Evaluator;
 import io.quorate.sql.expression.Expression;
 import io.quorate.sql.syntax.Node;
 import io.quorate.sql.syntax.Statement;
@@ -124,6 +125,18 @@ public final class QueryPlanner {
     /** Plans a query that must not read a user table. */
     static QueryPlan planNestedQuery(Statement.Select query, PlanningContext planning, @Nullable Scope outerScope) {
         return planRelationQuery(query, planning, outerScope, false, Conversions::toOutput);
+    }
+
+    /** Plans a scalar subquery. MySQL replaces one without a table by its item, so a decimal keeps its own digits. */
+    static QueryPlan planScalarQuery(Statement.Select query, Scope outerScope) {
+        return planRelationQuery(
+                query,
+                outerScope.getPlanning(),
+                outerScope,
+                false,
+                item -> query.from() != null || item.evaluator() instanceof Evaluator.VariableScale
+                        ? Conversions.toOutput(item)
+                        : ClientText.guardOperand(item));
     }
 
     private static QueryPlan planRelationQuery(

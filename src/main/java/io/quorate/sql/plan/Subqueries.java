@@ -3,7 +3,6 @@ package io.quorate.sql.plan;
 import io.quorate.schema.ColumnType;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
-import io.quorate.schema.TypeKind;
 import io.quorate.sql.expression.Binding;
 import io.quorate.sql.expression.Coercibility;
 import io.quorate.sql.expression.Comparison;
@@ -32,7 +31,9 @@ final class Subqueries {
         int previousReferenceCount = scope.getCorrelatedReferenceCount();
         Binding binding = scope.getPlanning().binding();
         int previousVolatileCount = binding.getVolatileCount();
-        QueryPlan plan = QueryPlanner.planNestedQuery(query, scope.getPlanning(), scope);
+        QueryPlan plan = node instanceof Node.ScalarSubquery
+                ? QueryPlanner.planScalarQuery(query, scope)
+                : QueryPlanner.planNestedQuery(query, scope.getPlanning(), scope);
         boolean constant = scope.getCorrelatedReferenceCount() == previousReferenceCount
                 && binding.getVolatileCount() == previousVolatileCount;
         if (node instanceof Node.Exists) {
@@ -46,10 +47,9 @@ final class Subqueries {
         if (!(node instanceof Node.InSubquery in)) {
             Expression scalar = createExpression(column.type(), constant, plan.rows(), 2, Subqueries::getOnlyValue);
             // MySQL replaces a query without a table by its item, so a decimal variable keeps its own scale.
-            boolean selectsVariable = query.from() == null
-                    && scalar.getKind() == TypeKind.DECIMAL
-                    && query.items().getFirst().expression().containsNode(Node.UserVariable.class::isInstance);
-            return selectsVariable ? scalar.mapEvaluator(value -> new Evaluator.VariableScale(value, value)) : scalar;
+            boolean hasVariableScale =
+                    query.from() == null && plan.outputs().getFirst().evaluator() instanceof Evaluator.VariableScale;
+            return hasVariableScale ? scalar.mapEvaluator(value -> new Evaluator.VariableScale(value, value)) : scalar;
         }
         Expression operand = binder.bindNode(in.operand());
         Comparison comparison = Comparison.of(List.of(operand, column), "=");
