@@ -9,7 +9,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the date or time that a string starts with, by MySQL's rules for delimiters and white space. */
-final class TemporalScanner {
+public final class TemporalScanner {
     /**
      * @param isComplete whether only white space follows {@code value}
      * @param offset the time zone offset with which the string ends
@@ -35,6 +35,8 @@ final class TemporalScanner {
     private final long[] fields = new long[SECOND + 1];
     private int position;
     private int nanos;
+    private int fractionDigitCount;
+    private boolean hasHour;
     private boolean hasDelimiter;
     private boolean hasSpaceAfterDay;
     private @Nullable ZoneOffset offset;
@@ -55,13 +57,38 @@ final class TemporalScanner {
     static @Nullable Prefix<Duration> scanTime(String text) {
         TemporalScanner scanner = new TemporalScanner(text, 0);
         boolean negative = scanner.skipCharacter('-');
-        if (text.length() - scanner.position >= Temporals.MIN_DATE_TIME_LENGTH) {
-            TemporalScanner date = new TemporalScanner(text, scanner.position);
-            if (date.readDateTimeFields() && (date.hasSpaceAfterDay || !date.hasDelimiter)) {
-                return date.createPrefix(Temporals.getTimeOfDay(date.buildDateTime()));
-            }
+        TemporalScanner date = scanner.scanLeadingDateTime();
+        return date == null
+                ? scanner.createPrefix(scanner.readTime(negative))
+                : date.createPrefix(Temporals.getTimeOfDay(date.buildDateTime()));
+    }
+
+    /** Returns whether {@link #scanTime} reads {@code text} as a date and time. */
+    public static boolean hasDateBeforeTime(String text) {
+        TemporalScanner scanner = new TemporalScanner(text, 0);
+        scanner.skipCharacter('-');
+        return scanner.scanLeadingDateTime() != null;
+    }
+
+    /** Returns whether an hour follows the date that {@code text} starts with. */
+    static boolean hasTimeAfterDate(String text) {
+        TemporalScanner scanner = new TemporalScanner(text, 0);
+        return scanner.readDateTimeFields() && scanner.hasHour;
+    }
+
+    /** Counts the digits of the fractional seconds of the date and time that {@code text} starts with. */
+    public static int countFractionDigits(String text) {
+        TemporalScanner scanner = new TemporalScanner(text, 0);
+        return scanner.readDateTimeFields() ? scanner.fractionDigitCount : 0;
+    }
+
+    /** Returns a scanner that has read the remaining text as a date and time, or null if that text can only be a time. */
+    private @Nullable TemporalScanner scanLeadingDateTime() {
+        if (text.length() - position < Temporals.MIN_DATE_TIME_LENGTH) {
+            return null;
         }
-        return scanner.createPrefix(scanner.readTime(negative));
+        TemporalScanner date = new TemporalScanner(text, position);
+        return date.readDateTimeFields() && (date.hasSpaceAfterDay || !date.hasDelimiter) ? date : null;
     }
 
     private <T> @Nullable Prefix<T> createPrefix(@Nullable T value) {
@@ -82,6 +109,7 @@ final class TemporalScanner {
         int yearWidth = compactLength == 4 || compactLength == 8 || compactLength >= 14 ? 4 : 2;
         for (int field = YEAR; field <= SECOND && isDigitAt(0); field++) {
             int start = position;
+            hasHour = field >= HOUR;
             fields[field] = readNumber(!isCompact ? Integer.MAX_VALUE : field == YEAR ? yearWidth : 2);
             if (field == YEAR && (isCompact ? yearWidth : position - start) == 2) {
                 fields[YEAR] = Temporals.addCentury((int) fields[YEAR]);
@@ -193,6 +221,7 @@ final class TemporalScanner {
     private void readFraction() {
         for (int unit = 100_000_000; isDigitAt(0); unit /= 10) {
             nanos += (text.charAt(position++) - '0') * unit;
+            fractionDigitCount++;
         }
     }
 

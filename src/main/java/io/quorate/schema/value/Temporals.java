@@ -104,6 +104,13 @@ public final class Temporals {
         return beforeLetters == null ? null : new Prefix<>(beforeLetters, false, null);
     }
 
+    /** Returns whether a time follows the valid date that {@code text} starts with. */
+    public static boolean hasTimeAfterDate(String text) {
+        return usesScanner()
+                ? TemporalScanner.hasTimeAfterDate(text)
+                : text.strip().length() > "YYYY-MM-DD".length();
+    }
+
     /** Returns whether {@code text} is a date and time that ends with an offset. */
     public static boolean hasOffset(String text) {
         Prefix<LocalDateTime> prefix = scanDateTime(text);

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.quorate.schema.Collation;
 import io.quorate.schema.ColumnType;
 import io.quorate.schema.SqlException;
+import io.quorate.schema.value.TemporalScanner;
 import io.quorate.schema.value.Text;
 import io.quorate.sql.expression.Binding;
 import io.quorate.sql.expression.Coercibility;
@@ -185,6 +186,13 @@ record FunctionCall(Node.Call syntax, List<Expression> arguments, Binding bindin
                     : 0;
         }
         return Types.getTemporalScale(getArgument(index).type());
+    }
+
+    /** Like {@link #getTemporalScale}, for a date and time, in which a period can also delimit fields. */
+    int getDateTimeScale(int index) {
+        return findConstant(index) instanceof Text literal && !binding.usesVersion2Types()
+                ? Math.min(TemporalScanner.countFractionDigits(literal.toString()), ColumnType.MAX_TEMPORAL_SCALE)
+                : getTemporalScale(index);
     }
 
     FunctionCall mapArguments(UnaryOperator<Expression> function) {

@@ -172,7 +172,7 @@ final class Intervals {
             return null;
         }
         LocalDateTime sum = addInterval(operand, arguments, fields, sign);
-        boolean dateOnly = !fields.getLast().isTimeBased() && text.strip().length() <= "YYYY-MM-DD".length();
+        boolean dateOnly = !fields.getLast().isTimeBased() && !Temporals.hasTimeAfterDate(text);
         return sum == null
                 ? null
                 : ValueFormat.format(dateOnly ? sum.toLocalDate() : sum, ValueFormat.UNKNOWN_SCALE, ZoneOffset.UTC);

@@ -240,7 +240,7 @@ public final class TemporalFunctions {
             return call.createResult(
                     ColumnType.BIGINT, (_, context) -> context.getStartTime().getEpochSecond());
         }
-        int scale = call.getTemporalScale(0);
+        int scale = call.getDateTimeScale(0);
         Expression operand = call.getArgument(0).getKind() == TypeKind.TIMESTAMP
                 ? call.getArgument(0)
                 : Conversions.toDateTime(call.getArgument(0));
@@ -282,7 +282,7 @@ public final class TemporalFunctions {
 
     private static Expression bindTimeZoneConversion(FunctionCall call) {
         Expression result = call.bindFunction(
-                ColumnType.of(TypeKind.DATETIME, 0, call.getTemporalScale(0)),
+                ColumnType.of(TypeKind.DATETIME, 0, call.getDateTimeScale(0)),
                 TemporalFunctions::convertTimeZone,
                 DATETIME,
                 BYTES);
@@ -321,6 +321,10 @@ public final class TemporalFunctions {
                     if (end == null || start == null) {
                         Temporals.refusePartialTime(end == null ? left : right);
                         return null;
+                    }
+                    if (!hasDate.test(left) && !arguments.context().usesVersion2Results()) {
+                        end = ResultLimits.clampTime(end, arguments.context());
+                        start = ResultLimits.clampTime(start, arguments.context());
                     }
                     return ResultLimits.clampTime(end.minus(start), arguments.context());
                 },

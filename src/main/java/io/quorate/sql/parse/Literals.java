@@ -4,17 +4,19 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.quorate.schema.ByteWriter;
 import io.quorate.schema.ColumnType;
+import io.quorate.schema.ConversionVersion;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.TypeKind;
 import io.quorate.schema.value.Binary;
+import io.quorate.schema.value.TemporalScanner;
 import io.quorate.schema.value.Temporals;
 import io.quorate.schema.value.ValueFormat;
 import io.quorate.sql.syntax.Node;
 import java.math.BigDecimal;
+import java.time.Duration;
 import java.time.LocalDateTime;
 import java.util.HexFormat;
-import java.util.regex.Pattern;
 
 /** Converts the text of literals to values. */
 final class Literals {
@@ -22,8 +24,6 @@ final class Literals {
 
     /** MySQL reads a longer number as DOUBLE. */
     private static final int MAX_DECIMAL_LENGTH = 82;
-
-    private static final Pattern DATE_WITHOUT_TIME = Pattern.compile("\\d{1,8}|\\d++\\D++\\d++\\D++\\d++");
 
     private Literals() {}
 
@@ -113,24 +113,43 @@ final class Literals {
                 });
     }
 
-    static Node parseTemporal(TypeKind kind, String literal) {
-        String text = literal.strip();
+    static Node parseTemporal(TypeKind kind, String text) {
+        if (kind == TypeKind.TIME) {
+            return parseTime(text);
+        }
         if (kind == TypeKind.DATETIME && Temporals.hasOffset(text)) {
             throw SqlException.unsupported("a TIMESTAMP literal with a time zone offset; use CAST");
         }
-        Object value = kind == TypeKind.TIME ? Temporals.parseTime(text) : Temporals.parseDateTime(text);
+        LocalDateTime value = Temporals.parseDateTime(text);
+        if (value == null || (kind == TypeKind.DATE) == Temporals.hasTimeAfterDate(text)) {
+            throw createTemporalError(kind, text);
+        }
+        return kind == TypeKind.DATE
+                ? Node.Literal.of(value.toLocalDate())
+                : createTemporalLiteral(value, kind, TemporalScanner.countFractionDigits(text));
+    }
+
+    private static Node parseTime(String text) {
+        Duration value = Temporals.parseTime(text);
         if (value == null
-                || (kind != TypeKind.TIME
-                        && (kind == TypeKind.DATE)
-                                != DATE_WITHOUT_TIME.matcher(text).matches())) {
-            throw new SqlException(ErrorCode.INCORRECT_VALUE, "Incorrect " + kind + " value: '" + text + "'");
+                || TemporalScanner.hasDateBeforeTime(text)
+                || (value.abs().compareTo(Temporals.MAX_TIME) > 0
+                        && ConversionVersion.getCurrent().isAtLeast(ConversionVersion.V3))) {
+            throw createTemporalError(TypeKind.TIME, text);
         }
-        if (kind == TypeKind.DATE) {
-            return Node.Literal.of(((LocalDateTime) value).toLocalDate());
-        }
-        int scale = text.contains(".")
-                ? Math.min(text.length() - 1 - text.lastIndexOf('.'), ColumnType.MAX_TEMPORAL_SCALE)
-                : 0;
-        return new Node.Literal(value, ColumnType.of(kind, 0, scale));
+        int pointIndex = text.indexOf('.');
+        return createTemporalLiteral(
+                Temporals.roundTime(value, ColumnType.MAX_TEMPORAL_SCALE),
+                TypeKind.TIME,
+                pointIndex < 0 ? 0 : text.stripTrailing().length() - 1 - pointIndex);
+    }
+
+    private static Node createTemporalLiteral(Object value, TypeKind kind, int fractionDigitCount) {
+        return new Node.Literal(
+                value, ColumnType.of(kind, 0, Math.min(fractionDigitCount, ColumnType.MAX_TEMPORAL_SCALE)));
+    }
+
+    private static SqlException createTemporalError(TypeKind kind, String text) {
+        return new SqlException(ErrorCode.INCORRECT_VALUE, "Incorrect " + kind + " value: '" + text + "'");
     }
 }

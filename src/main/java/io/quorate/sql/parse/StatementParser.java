@@ -1,5 +1,6 @@
 package io.quorate.sql.parse;
 
+import io.quorate.schema.ConversionVersion;
 import io.quorate.schema.SqlException;
 import io.quorate.sql.syntax.Node;
 import io.quorate.sql.syntax.Statement;
@@ -179,10 +180,10 @@ public final class StatementParser {
         return new Statement.LockTables(readTables, writeTables, local);
     }
 
-    /** Parses a text that consists of one expression. */
+    /** Parses the text of a stored expression, in which an earlier release may have accepted a TIME out of range. */
     public static Node parseExpression(String text) {
         TokenCursor cursor = TokenCursor.of(text);
-        Node expression = readExpression(cursor);
+        Node expression = ConversionVersion.V2.callInScope(() -> readExpression(cursor));
         cursor.expectEnd();
         return expression;
     }
