@@ -123,6 +123,20 @@ class ConversionVersionTest {
     }
 
     @Test
+    void keepsExpressionVersionsInCaseOnlyRename() {
+        TableDefinition source =
+                createTable("d DATE PRIMARY KEY, a INT AS (YEAR(d) - 2000), CHECK (CONCAT(d, 'a') <> '')");
+        TableDefinition target = DdlParser.parseAlterTable(
+                        "ALTER TABLE t RENAME COLUMN d TO D, ADD CHECK (CONCAT(D, 'A') <> '')", "test")
+                .planChange(source, Instant.EPOCH, ZoneOffset.UTC, ConversionVersion.V3)
+                .target();
+
+        assertThat(RowExpressions.of(target).listExpressions())
+                .extracting(StoredExpression::version)
+                .containsExactly(ConversionVersion.V2, ConversionVersion.V2, ConversionVersion.V3);
+    }
+
+    @Test
     void decodesABinaryLabelOnlyFromVersion3() {
         MigrationPlan plan = planChange(createTable("id INT PRIMARY KEY, b BLOB"), "MODIFY b ENUM('x', 'é')");
         Binary label = new Binary(Text.of("é").bytes());

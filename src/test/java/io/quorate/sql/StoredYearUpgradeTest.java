@@ -2,7 +2,11 @@ package io.quorate.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorate.sql.parse.StatementParser;
+import io.quorate.sql.syntax.Node;
 import io.quorate.store.GroupVersion;
+import io.quorate.testing.ExpectedFailure;
+import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -73,5 +77,42 @@ class StoredYearUpgradeTest extends EngineTestBase {
         first.executeAll("INSERT INTO u (id) VALUES (2)");
 
         assertThat(first.execute("SELECT n FROM u")).isEqualTo("31; 32");
+    }
+
+    @Test
+    void parsesStoredTimeLiteralOutOfRange() {
+        Node.Literal literal = (Node.Literal) StatementParser.parseExpression("TIME'900:00:00'");
+
+        assertThat(literal.value()).isEqualTo(Duration.ofHours(900));
+    }
+
+    @Test
+    void printsConstantsWithTheirOldMeaning() {
+        reloadAfterUpgrade(
+                "d DATE, s VARCHAR(9), n BIGINT AS (ABS(0x20000000000001) + LENGTH(s)), CHECK (d > '19700101\\r'), CHECK (s <> '1\\r')");
+
+        assertThat(first.execute("INSERT INTO u (d, s) VALUES ('1970-01-01', '1')"))
+                .isEqualTo("error 3819");
+        assertThat(first.execute("INSERT INTO u (d, s) VALUES ('1970-01-02', '1')"))
+                .isEqualTo("ok 1");
+        assertThat(first.execute("SELECT n FROM u")).isEqualTo("9007199254740994");
+    }
+
+    @Test
+    void reloadsDateThatWasGeneratedFromTextWithWhiteSpace() {
+        reloadAfterUpgrade("s VARCHAR(20), d DATE AS (DATE(s)) STORED");
+        first.executeAll("SET sql_mode = 'NO_AUTO_VALUE_ON_ZERO'", "INSERT INTO u (s) VALUES ('20200102\\r')");
+        String reply = first.execute("SELECT d FROM u");
+
+        ExpectedFailure.assertStillFails(
+                "bug-old-table-dump-changes-values", () -> assertThat(reply).isEqualTo("2020-01-02"));
+    }
+
+    /** Creates table u at group version 2, and again from its printed definition at the latest version. */
+    private void reloadAfterUpgrade(String elements) {
+        first.executeAll("CREATE TABLE u (" + elements + ")");
+        engine.raiseGroupVersion();
+        String definition = first.execute("SHOW CREATE TABLE u").substring("u|".length());
+        first.executeAll("DROP TABLE u", definition);
     }
 }

@@ -18,8 +18,9 @@ import io.quorate.schema.value.Binary;
 import io.quorate.schema.value.BitAndYearValues;
 import io.quorate.schema.value.Text;
 import io.quorate.schema.value.ValueFormat;
-import io.quorate.sql.stored.ExpressionVersions;
+import io.quorate.sql.stored.PortableExpression;
 import java.time.ZoneId;
+import java.util.List;
 import java.util.stream.Stream;
 
 /** Prints definitions as MySQL's SHOW CREATE statements do. */
@@ -41,10 +42,10 @@ public final class DefinitionFormatter {
 
     /** Returns the CREATE TABLE statement of {@code table}, with TIMESTAMP defaults in {@code zone}. */
     public static String formatTable(TableDefinition table, long nextAutoIncrement, ZoneId zone) {
-        Stream<String> columns =
-                table.declaredColumns().stream().map(column -> formatColumn(column, table.collation(), zone));
+        Stream<String> columns = table.declaredColumns().stream()
+                .map(column -> formatColumn(column, table.columns(), table.collation(), zone));
         Stream<String> indexes = table.declaredIndexes().stream().map(index -> formatIndex(table, index));
-        Stream<String> checks = table.checks().stream().map(DefinitionFormatter::formatCheck);
+        Stream<String> checks = table.checks().stream().map(check -> formatCheck(check, table.columns()));
         StringBuilder output = new StringBuilder("CREATE TABLE ").append(SqlQuoting.quoteIdentifier(table.name()));
         output.append(Stream.concat(Stream.concat(columns, indexes), checks)
                 .collect(joining(",\n  ", " (\n  ", "\n) ENGINE=" + ENGINE)));
@@ -60,6 +61,11 @@ public final class DefinitionFormatter {
     }
 
     public static String formatColumn(Column column, Collation tableCollation, ZoneId zone) {
+        return formatColumn(column, List.of(), tableCollation, zone);
+    }
+
+    private static String formatColumn(
+            Column column, List<Column> tableColumns, Collation tableCollation, ZoneId zone) {
         ColumnType type = column.type();
         StringBuilder output = new StringBuilder(SqlQuoting.quoteIdentifier(column.name()))
                 .append(' ')
@@ -70,7 +76,7 @@ public final class DefinitionFormatter {
         if (column.defaultValue() instanceof ColumnDefault.Generated generated) {
             output.append(" GENERATED ALWAYS AS (%s) %s"
                     .formatted(
-                            ExpressionVersions.formatPortableText(generated.expression()),
+                            PortableExpression.formatText(generated.expression(), tableColumns),
                             generated.getStorageKeyword()));
         }
         if (!column.nullable()) {
@@ -139,11 +145,11 @@ public final class DefinitionFormatter {
                 + (index.visible() ? "" : " /*!80000 INVISIBLE */");
     }
 
-    private static String formatCheck(CheckConstraint check) {
+    private static String formatCheck(CheckConstraint check, List<Column> tableColumns) {
         return "CONSTRAINT %s CHECK (%s)%s"
                 .formatted(
                         SqlQuoting.quoteIdentifier(check.name()),
-                        ExpressionVersions.formatPortableText(check.condition()),
+                        PortableExpression.formatText(check.condition(), tableColumns),
                         check.enforced() ? "" : " /*!80016 NOT ENFORCED */");
     }
 

@@ -10,7 +10,6 @@ import io.quorate.sql.syntax.Node;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -18,17 +17,21 @@ import java.util.stream.Stream;
  * Prints an expression as MySQL's SHOW CREATE TABLE does. Parsing and printing the result gives the same text.
  *
  * @param columnNames maps the name of a column as written to its declared name
- * @param signedCalls the calls to print inside a cast to SIGNED
+ * @param rewrites the functions to apply to the text of particular nodes
  */
-record ExpressionPrinter(UnaryOperator<String> columnNames, Set<Node> signedCalls) {
+record ExpressionPrinter(UnaryOperator<String> columnNames, Map<Node, UnaryOperator<String>> rewrites) {
     private static final Map<String, String> NEGATED_COMPARISONS =
             Map.of("=", "<>", "<>", "=", "<", ">=", ">=", "<", ">", "<=", "<=", ">");
 
     ExpressionPrinter(UnaryOperator<String> columnNames) {
-        this(columnNames, Set.of());
+        this(columnNames, Map.of());
     }
 
     String printNode(Node node) {
+        return rewrites.getOrDefault(node, UnaryOperator.identity()).apply(printWithoutRewrite(node));
+    }
+
+    private String printWithoutRewrite(Node node) {
         return switch (node) {
             case Node.ColumnName column -> SqlQuoting.quoteIdentifier(columnNames.apply(column.name()));
             case Node.Literal literal -> LiteralPrinter.printLiteral(literal);
@@ -39,7 +42,6 @@ record ExpressionPrinter(UnaryOperator<String> columnNames, Set<Node> signedCall
                         .formatted(
                                 printNode(collate.operand()),
                                 collate.collation().getSqlName());
-            case Node.Call call when signedCalls.contains(call) -> "cast(%s as signed)".formatted(printCall(call));
             case Node.Call call -> call.isPredicate() ? printCondition(call, false) : printCall(call);
             default -> throw StoredFunctions.createUnsupportedError("a parameter");
         };

@@ -1,0 +1,91 @@
+package io.quorate.sql.stored;
+
+import io.quorate.schema.Column;
+import io.quorate.schema.ConversionVersion;
+import io.quorate.schema.StoredExpression;
+import io.quorate.schema.value.Text;
+import io.quorate.sql.parse.StatementParser;
+import io.quorate.sql.syntax.Node;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/** Prints a stored expression of an earlier release so that a new definition has the same types and constants. */
+public final class PortableExpression {
+    private final List<Column> columns;
+    private final IdentityHashMap<Node, UnaryOperator<String>> rewrites = new IdentityHashMap<>();
+
+    private PortableExpression(List<Column> columns) {
+        this.columns = columns;
+    }
+
+    /** Returns the text for a new definition of {@code expression}, whose operands are among {@code columns}. */
+    public static String formatText(StoredExpression expression, List<Column> columns) {
+        if (expression.version().isAtLeast(ConversionVersion.V3)) {
+            return expression.text();
+        }
+        Node syntax = StatementParser.parseExpression(expression.text());
+        PortableExpression portable = new PortableExpression(columns);
+        for (Node node : syntax.listNodes()) {
+            if (node instanceof Node.Call call) {
+                portable.addRewrites(call);
+            }
+        }
+        return portable.rewrites.isEmpty()
+                ? expression.text()
+                : new ExpressionPrinter(UnaryOperator.identity(), portable.rewrites).printNode(syntax);
+    }
+
+    private void addRewrites(Node.Call call) {
+        switch (call.name()) {
+            // These operators fail on a negative result if an operand is unsigned.
+            case "+", "-", "*", "DIV" -> listYearCalls(call).forEach(year -> addCast(year, "signed"));
+            case "UNARY -", "ABS", "FLOOR", "CEILING", "ROUND", "TRUNCATE" -> {
+                if (call.arguments().getFirst() instanceof Node.HexLiteral literal) {
+                    addCast(literal, "unsigned");
+                }
+            }
+            case "=", "<>", "<", "<=", ">", ">=", "<=>", "BETWEEN", "IN" -> {
+                if (call.arguments().stream().anyMatch(this::isTemporal)) {
+                    call.arguments().forEach(this::stripTextLiteral);
+                }
+            }
+            default -> {}
+        }
+    }
+
+    private void addCast(Node node, String typeName) {
+        rewrites.put(node, text -> "cast(%s as %s)".formatted(text, typeName));
+    }
+
+    private void stripTextLiteral(Node node) {
+        if (node instanceof Node.Literal literal && literal.value() instanceof Text text) {
+            String stripped = text.toString().strip();
+            if (!stripped.equals(text.toString())) {
+                rewrites.put(
+                        node, _ -> LiteralPrinter.printLiteral(new Node.Literal(Text.of(stripped), literal.type())));
+            }
+        }
+    }
+
+    private boolean isTemporal(Node node) {
+        return switch (node) {
+            case Node.Cast cast -> cast.type().kind().isTemporal();
+            case Node.ColumnName operand ->
+                columns.stream()
+                        .anyMatch(column -> column.name().equalsIgnoreCase(operand.name())
+                                && column.type().kind().isTemporal());
+            default -> false;
+        };
+    }
+
+    private static Stream<Node> listYearCalls(Node node) {
+        if (!(node instanceof Node.Call call)) {
+            return Stream.empty();
+        }
+        return call.name().equals("YEAR")
+                ? Stream.of(call)
+                : call.arguments().stream().flatMap(PortableExpression::listYearCalls);
+    }
+}
