@@ -61,3 +61,19 @@ Not followed; each was seen once or only read:
 - 2,500 transactions on one row took 23 s. With 512 long statements waiting, `SHOW VARIABLES` gets 1041. SQLAlchemy's JSON accessors get 1235.
 - mysql-connector-python returns prepared table names as bytes, and its C extension cannot log in without TLS.
 - A failover of an import's source behind one address starts no new verification.
+
+## Leads from the tests of 622b91dc
+
+| Lead | Result |
+|---|---|
+| A case-only `RENAME COLUMN` fails on an old table | [Fixed](bug-case-only-rename-changes-expression-version.md) |
+| `UNIX_TIMESTAMP('01.02.2020')` has scale 4; `TIME '20200102 030405'` gets error 1815 | [Fixed](bug-scanner-breaks-temporal-literals.md) |
+| The differential test accepts `column + 0` as equivalent for every type | [Restricted](differential-tolerances.md) |
+
+Not followed; the tester saw or read these, and wrote no script for them:
+
+- `DROP c, ADD c CHAR(4)` of an indexed latin1 `ENUM` gives `KEY (c)` for MySQL's `KEY (c(1))`.
+- `time_column = '1 3'` gets error 1235 since 622b91dc. `UNIX_TIMESTAMP('abc')` is NULL for MySQL's 0.000000.
+- An invalid date literal in `BETWEEN`, `IN` or `<=>` can pass if no row is compared.
+- `INSERT ... SELECT ... WHERE d < '2020-01-03T00:00:00Z'` and `CHECK (d NOT IN ('0000-00-00', '1970-01-01'))` succeed; MySQL gives 1292.
+- The two exemptions for error 1235 sum to 5.3%, and `'converting` and `NULLIF of` are broad entries of the list of refusals.
