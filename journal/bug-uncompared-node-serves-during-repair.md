@@ -10,9 +10,10 @@ of missed nodes, so that a failover always had a candidate, and weakened the man
 
 **Fix.** A node is suspended from the log entry of the choice until a pass has covered it.
 
-- The former primary stays in service only until it has promoted the chosen node, and the command waits for that. Stepping down at once could leave a
+- The former primary keeps its role, [without clients](bug-former-primary-serves-rejected-copy.md), until it has promoted the chosen node, and the command waits for that. Stepping down at once could leave a
   quarantined source without the commit index that releases it.
 - From group version 3, the primary also sends its applied index to each uncompared node, then and every second, so one whose apply lags refuses reads at once.
+  The command repeats that for up to 8 s, until every reachable node has confirmed it.
 - A member without a vote is refused as the source, because it cannot be the primary. It has its vote once `node add` ends.
 
 **Cost.** For one pass there are no reads from replicas, and no automatic failover. Both cannot be kept with the promise: before its comparison, nothing

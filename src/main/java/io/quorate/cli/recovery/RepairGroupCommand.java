@@ -3,9 +3,13 @@ package io.quorate.cli.recovery;
 import io.quorate.cli.ClusterCommand;
 import io.quorate.cli.Confirmation;
 import io.quorate.cluster.Address;
+import io.quorate.cluster.Deadline;
 import io.quorate.cluster.OperationException;
+import io.quorate.cluster.admin.GroupMember;
 import io.quorate.cluster.admin.GroupView;
+import io.quorate.cluster.admin.NodeApi;
 import io.quorate.cluster.admin.check.CheckApi;
+import java.time.Duration;
 import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -18,6 +22,9 @@ import picocli.CommandLine.Parameters;
         description =
                 "Choose the node whose data is right. The group then replaces the tables of the nodes that differ from it.")
 public final class RepairGroupCommand extends ClusterCommand {
+    private static final Duration PROMOTION_TIMEOUT = Duration.ofSeconds(15);
+    private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
+
     record Result(String group, String source) {}
 
     @Parameters(paramLabel = "GROUP", description = "The group whose nodes differ.")
@@ -33,6 +40,8 @@ public final class RepairGroupCommand extends ClusterCommand {
     @Mixin
     private final Confirmation confirmation = new Confirmation();
 
+    private String promotionFailure = "the group has no primary";
+
     @Override
     protected void runCommand() {
         GroupView view = getClient().readGroup(getCluster().getGroup(groupName));
@@ -46,10 +55,53 @@ public final class RepairGroupCommand extends ClusterCommand {
         confirmation.requireConfirmation(
                 "Replace the data of every node of group %s that differs from %s?".formatted(groupName, sourceId),
                 getErr());
+        if (view.findPrimary().isPresent()
+                && view.listStatuses().stream()
+                        .anyMatch(status -> status.id().equals(sourceId) && status.isServing())) {
+            // The choice suspends every other node, so it must not be committed if the promotion fails.
+            if (!promoteSource()) {
+                throw OperationException.ofRefusal(
+                        "cannot repair group %s from node=%s: %s".formatted(groupName, sourceId, promotionFailure));
+            }
+            primary = source.member().httpAddress();
+        }
         callProcess(primary, CheckApi.REPAIR, new CheckApi.RepairRequest(sourceId));
+        // A primary of an earlier release only commits the choice.
+        if (!primary.equals(source.member().httpAddress()) && !promoteSource()) {
+            throw new OperationException(
+                    OperationException.Kind.OUTCOME_UNKNOWN,
+                    "the repair of group %s has started, but node=%s is not the primary yet: %s"
+                            .formatted(groupName, sourceId, promotionFailure));
+        }
         printResult(
                 new Result(groupName, sourceId),
                 "group=%s source=%s\nThe repair has started. 'quorate status --problems' lists it until it ends."
                         .formatted(groupName, sourceId));
+    }
+
+    private boolean promoteSource() {
+        return Deadline.after(PROMOTION_TIMEOUT).waitUntil(this::trySwitchover, RETRY_INTERVAL);
+    }
+
+    private boolean trySwitchover() {
+        GroupView view = getClient().readGroup(getCluster().getGroup(groupName));
+        if (view.findPrimaryStatus()
+                .filter(status -> status.id().equals(sourceId) && status.isWritable())
+                .isPresent()) {
+            return true;
+        }
+        view.findPrimary().filter(primary -> !primary.id().equals(sourceId)).ifPresent(this::requestSwitchover);
+        return false;
+    }
+
+    private void requestSwitchover(GroupMember primary) {
+        try {
+            callProcess(
+                    primary.httpAddress(),
+                    NodeApi.SWITCHOVER,
+                    new NodeApi.SwitchoverRequest(primary.id(), sourceId, PROMOTION_TIMEOUT.toMillis()));
+        } catch (OperationException e) {
+            promotionFailure = OperationException.describeCause(e);
+        }
     }
 }

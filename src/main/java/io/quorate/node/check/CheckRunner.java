@@ -32,13 +32,15 @@ final class CheckRunner {
     private final CheckContext context;
     private final DigestServer server;
     private final RepairArbiter arbiter;
+    private final ExternalOpenGuard externalOpenGuard;
     /** Fair, so that concurrent passes take turns. */
     private final ReentrantLock lock = new ReentrantLock(true);
 
-    CheckRunner(CheckContext context, DigestServer server, RepairArbiter arbiter) {
+    CheckRunner(CheckContext context, DigestServer server, RepairArbiter arbiter, ExternalOpenGuard externalOpenGuard) {
         this.context = context;
         this.server = server;
         this.arbiter = arbiter;
+        this.externalOpenGuard = externalOpenGuard;
     }
 
     CheckApi.Plan planPass() {
@@ -61,7 +63,8 @@ final class CheckRunner {
             ReadView view = server.findLocalView(viewId)
                     .orElseThrow(() -> createInterruption("its read view has been replaced"));
             CheckState state = CheckState.readState(context.store());
-            CheckStep step = new CheckStep(context, server, viewId, view.getAppliedIndex(), state, requiredNodes);
+            CheckStep step = new CheckStep(
+                    context, server, externalOpenGuard, viewId, view.getAppliedIndex(), state, requiredNodes);
             CheckApi.StepResult result = step.compareRanges(request, view.getCatalog(), listUnreachableNodes());
             Map<String, String> quarantineReasons = step.decideQuarantines(arbiter::fetchDamage);
             if (!step.getOpenFindings().equals(state.openFindings())) {
@@ -87,7 +90,8 @@ final class CheckRunner {
 
     void setReference(String node) {
         requireEpoch();
-        if (!arbiter.fetchDamage().containsKey(node)) {
+        RepairArbiter.Response status = arbiter.fetchStatuses().get(node);
+        if (status == null) {
             throw OperationException.ofRefusal("cannot repair group %s from node=%s, which is not a reachable member"
                     .formatted(context.group(), node));
         }
@@ -100,6 +104,10 @@ final class CheckRunner {
             throw OperationException.ofRefusal(
                     "cannot repair group %s from node=%s, which lacks writes that the log no longer holds"
                             .formatted(context.group(), node));
+        }
+        if (status.promotionObstacle() != null && !node.equals(context.getNodeName())) {
+            throw OperationException.ofRefusal("cannot repair group %s from node=%s, which cannot be promoted: %s"
+                    .formatted(context.group(), node, status.promotionObstacle()));
         }
         // A finding that names an absent member would otherwise withhold the repair of every node that it names.
         updateState(state -> state.withFindings(state.openFindings().removeFindings(OpenFindings::isProtecting))
@@ -137,7 +145,7 @@ final class CheckRunner {
         }
     }
 
-    private Set<String> listUnreachableNodes() {
+    Set<String> listUnreachableNodes() {
         return listReplicas(replica -> !replica.reachable() || replica.awaitingSnapshot());
     }
 

@@ -35,7 +35,8 @@ public final class CheckService implements AutoCloseable {
         this.context = context;
         damageMonitor = new DamageMonitor(context, repair, new QuarantineFiles(dataDirectory));
         digestServer = new DigestServer(context, damageMonitor);
-        runner = new CheckRunner(context, digestServer, damageMonitor.getArbiter());
+        runner = new CheckRunner(
+                context, digestServer, damageMonitor.getArbiter(), damageMonitor.getExternalOpenGuard());
         repairStarter = new RepairStarter(context, runner, damageMonitor);
     }
 
@@ -113,7 +114,9 @@ public final class CheckService implements AutoCloseable {
         }
         CheckState state = CheckState.readState(context.store());
         if (state.getReferenceNode() != null) {
-            alerts.add(new NodeStatus.Alert("repairing the nodes that differ from " + state.getReferenceNode(), null));
+            alerts.add(new NodeStatus.Alert(
+                    "repairing the nodes that differ from " + state.getReferenceNode(),
+                    context.store().isDamaged() ? repairCommand : null));
         }
         List<String> awaitedNodes =
                 context.listMembers(_ -> true).stream().filter(state::isAwaited).toList();

@@ -35,6 +35,7 @@ final class CheckStep {
     private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(5);
 
     private final PeerService<DigestServer.Request, DigestServer.Response> service;
+    private final ExternalOpenGuard externalOpenGuard;
     private final long viewId;
     private final long logIndex;
     private final Set<String> members;
@@ -51,11 +52,13 @@ final class CheckStep {
     CheckStep(
             CheckContext context,
             DigestServer server,
+            ExternalOpenGuard externalOpenGuard,
             long viewId,
             long logIndex,
             CheckState state,
             Set<String> requiredNodes) {
         service = server.getService();
+        this.externalOpenGuard = externalOpenGuard;
         this.viewId = viewId;
         this.logIndex = logIndex;
         this.state = state;
@@ -148,9 +151,27 @@ final class CheckStep {
         return Optional.empty();
     }
 
+    private RangeVerdict computeVerdict(CheckedIndex index, SortedMap<String, RangeDigest> digests) {
+        boolean isUnanimous =
+                digests.values().stream().map(RangeDigest::entries).distinct().count() <= 1;
+        String reference = state.getReferenceNode();
+        Set<String> decidingVoters = new TreeSet<>(voters);
+        if (reference == null && !isUnanimous) {
+            // A program may have made the same change on a majority.
+            Set<String> openedNodes = externalOpenGuard.fetchOpenedNodes(digests.keySet());
+            if (!openedNodes.containsAll(voters)) {
+                decidingVoters.removeAll(openedNodes);
+            }
+        } else if (reference != null && isUnanimous && corruptNodes.contains(reference)) {
+            // The chosen copy of this range is unreadable, and only one other copy exists.
+            reference = null;
+        }
+        return RangeVerdict.compareDigests(
+                digests, decidingVoters, reference, state.getPendingNodes(), index.isPrimaryKey());
+    }
+
     private CheckApi.RangeResult evaluateRange(CheckedIndex index, SortedMap<String, RangeDigest> digests) {
-        RangeVerdict verdict = RangeVerdict.compareDigests(
-                digests, voters, state.getReferenceNode(), state.getPendingNodes(), index.isPrimaryKey());
+        RangeVerdict verdict = computeVerdict(index, digests);
         Map<Finding.Kind, List<String>> nodesByKind = new TreeMap<>(verdict.inconsistentNodes());
         if (!corruptNodes.isEmpty()) {
             nodesByKind.put(Finding.Kind.CORRUPT, List.copyOf(corruptNodes));

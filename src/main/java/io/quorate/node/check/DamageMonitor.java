@@ -33,6 +33,9 @@ final class DamageMonitor {
     /** Limits the share of time in which a node with a persistent read error reads its files again. */
     private static final int VERIFICATION_BACKOFF_FACTOR = 4;
 
+    /** A node with more apply lag might not apply the choice of its copy before the switchover times out. */
+    private static final Duration MAX_SOURCE_APPLY_LAG = Duration.ofSeconds(10);
+
     private static final String PENDING_REASON = "it has not been compared with the copy that a group repair chose";
 
     private final CheckContext context;
@@ -88,7 +91,9 @@ final class DamageMonitor {
     }
 
     private @Nullable String findGuardReason() {
-        if (comparisonGuard.isActive()) {
+        if (comparisonGuard.isActive()
+                || (!isSuspensionDeferred
+                        && repair.isEpochClosed(context.commits().getWritableEpoch()))) {
             return PENDING_REASON;
         }
         return externalOpenGuard.isActive() ? ExternalOpenGuard.REASON : null;
@@ -96,6 +101,10 @@ final class DamageMonitor {
 
     boolean isSuspendedAfterExternalOpen() {
         return externalOpenGuard.isActive();
+    }
+
+    ExternalOpenGuard getExternalOpenGuard() {
+        return externalOpenGuard;
     }
 
     RepairArbiter getArbiter() {
@@ -176,7 +185,7 @@ final class DamageMonitor {
         });
     }
 
-    /** Keeps this primary in service during {@code selection}, which must choose another node and promote it. Blocks. */
+    /** Keeps the primary role during {@code selection}, which must choose another node and promote it. Blocks. */
     void runBeforeSuspension(Runnable selection) {
         isSuspensionDeferred = true;
         try {
@@ -185,6 +194,11 @@ final class DamageMonitor {
             isSuspensionDeferred = false;
             updatePendingComparison();
         }
+    }
+
+    /** Within {@link #runBeforeSuspension}: refuses clients from now on, and steps down when that method returns. */
+    void closeEpoch() {
+        repair.closeEpoch(context.commits().getWritableEpoch());
     }
 
     /** Suspends service until this node has applied {@code logIndex}, and then as the stored state requires. */
@@ -405,6 +419,18 @@ final class DamageMonitor {
         public boolean isOutOfService() {
             return !context.replica().isServingReads()
                     || context.replica().getRoleState().primary() == null;
+        }
+
+        @Override
+        public @Nullable String findPromotionObstacle() {
+            QuarantineFiles.Marker current = marker;
+            if (current != null && !current.isDivergent()) {
+                return current.reason();
+            }
+            return repair.isPromotionBlocked()
+                            || context.replica().getApplyLag().compareTo(MAX_SOURCE_APPLY_LAG) > 0
+                    ? "its apply or its build is delayed, or its disk is full or stalled"
+                    : null;
         }
 
         @Override

@@ -1,10 +1,13 @@
 package io.quorate.node.check;
 
 import io.quorate.replication.Member;
+import io.quorate.replication.NodeId;
+import io.quorate.sql.CommitService;
+import io.quorate.store.GroupVersion;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,9 +20,12 @@ final class ExternalOpenGuard {
     private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(2);
     private static final long NO_INDEX = -1;
 
+    /** {@code startIndex} is the least start index for the sender, or {@code NO_INDEX} except from the primary. */
+    record Response(boolean uncompared, long startIndex) {}
+
     private final CheckContext context;
     private final RepairArbiter arbiter;
-    private final PeerService<Boolean, Boolean> service;
+    private final PeerService<Boolean, Response> service;
     private volatile boolean isUncompared;
 
     /** A pass needs a primary, so the guard stays inactive once it has seen that no voter could be one. */
@@ -27,6 +33,8 @@ final class ExternalOpenGuard {
 
     /** Only a pass or a repair that starts at this log index or later has read the present tables. */
     private long startIndex = NO_INDEX;
+
+    private long initialLogIndex = NO_INDEX;
 
     /** Must precede the start of replication. */
     ExternalOpenGuard(CheckContext context, RepairArbiter arbiter) {
@@ -37,9 +45,9 @@ final class ExternalOpenGuard {
                 context,
                 "external-open",
                 Boolean.class,
-                Boolean.class,
+                Response.class,
                 Thread::startVirtualThread,
-                (_, _) -> isUncompared);
+                (peer, _) -> new Response(isUncompared, computeStartIndex(peer.name())));
         if (isUncompared) {
             LOG.warn("this node does not serve: {}", REASON);
         }
@@ -55,12 +63,10 @@ final class ExternalOpenGuard {
             return;
         }
         if (startIndex == NO_INDEX) {
-            // A damaged log can end before the applied index.
-            startIndex = Math.max(
-                    context.replica().fetchStatus().join().lastPosition().index(),
-                    context.store().getAppliedIndex());
+            startIndex = fetchStartIndex();
         }
-        if (stateReader.get().filter(this::isAccepted).isPresent()
+        if (startIndex != NO_INDEX
+                && stateReader.get().filter(this::isAccepted).isPresent()
                 && !context.store().isDamaged()) {
             context.store().clearExternalOpen();
         }
@@ -68,19 +74,58 @@ final class ExternalOpenGuard {
         if (!isUncompared) {
             return;
         }
-        if (!context.store().isDamaged()) {
+        if (startIndex != NO_INDEX && !context.store().isDamaged()) {
             // The request makes the primary run a pass that includes this node.
             arbiter.requestLease(startIndex);
         }
         if (isActive() && context.replica().getRoleState().primary() == null) {
             Set<String> voters = context.listMembers(Member::voter);
-            isEveryVoterUncompared = !voters.isEmpty()
-                    && Collections.frequency(
-                                    service.callNodes(voters, true, RESPONSE_TIMEOUT)
-                                            .values(),
-                                    true)
-                            == voters.size();
+            isEveryVoterUncompared =
+                    !voters.isEmpty() && fetchOpenedNodes(voters).equals(voters);
         }
+    }
+
+    /** Returns those of {@code nodes} that report an open by another program and no comparison since. Blocks. */
+    Set<String> fetchOpenedNodes(Set<String> nodes) {
+        Set<String> openedNodes = new TreeSet<>();
+        if (isUncompared || context.store().getGroupVersion().isAtLeast(GroupVersion.V3)) {
+            service.callNodesWithRetry(nodes, true, RESPONSE_TIMEOUT).forEach((node, response) -> {
+                if (response.uncompared()) {
+                    openedNodes.add(node);
+                }
+            });
+        }
+        return openedNodes;
+    }
+
+    /** Asks the primary, because an old or lost log ends before passes that catch-up will replay. */
+    private long fetchStartIndex() {
+        if (initialLogIndex == NO_INDEX) {
+            // A damaged log can end before the applied index.
+            initialLogIndex = Math.max(
+                    context.replica().fetchStatus().join().lastPosition().index(),
+                    context.store().getAppliedIndex());
+        }
+        NodeId primary = context.replica().getRoleState().primary();
+        Response response = primary == null
+                ? null
+                : service.callNodes(Set.of(primary.name()), true, RESPONSE_TIMEOUT)
+                        .get(primary.name());
+        return response == null || response.startIndex() == NO_INDEX
+                ? NO_INDEX
+                : Math.max(initialLogIndex, response.startIndex());
+    }
+
+    private long computeStartIndex(String node) {
+        if (context.commits().getWritableEpoch() == CommitService.NO_EPOCH) {
+            return NO_INDEX;
+        }
+        CheckState state = CheckState.readState(context.store());
+        CheckState.Reference reference = state.reference();
+        // The choice of the node can precede its first request.
+        return reference != null && node.equals(state.getReferenceNode())
+                ? reference.logIndex()
+                : context.store().getAppliedIndex();
     }
 
     private boolean isAccepted(CheckState state) {

@@ -63,6 +63,14 @@ final class PeerService<Q, R> {
         return responses;
     }
 
+    /** Like {@link #callNodes}, and repeats each failed request once, on a new channel. */
+    SortedMap<String, R> callNodesWithRetry(Collection<String> nodes, Q request, Duration timeout) {
+        SortedMap<String, R> responses = callNodes(nodes, request, timeout);
+        responses.putAll(callNodes(
+                nodes.stream().filter(node -> !responses.containsKey(node)).toList(), request, timeout));
+        return responses;
+    }
+
     private CompletableFuture<R> sendRequest(NodeId node, Q request) {
         if (node.equals(localNode)) {
             return CompletableFuture.supplyAsync(() -> handler.apply(node, request), executor);

@@ -38,6 +38,7 @@ final class RepairArbiter {
      * @param source the only node that a permitted repair may copy, or null if any intact node may be
      * @param senderUncompared see {@link CheckState#isUncompared}
      * @param outOfService whether the node serves no reads or knows no primary; false from earlier releases
+     * @param promotionObstacle why the node could not become the primary if a repair chose it; null from earlier releases
      */
     record Response(
             boolean damaged,
@@ -45,7 +46,8 @@ final class RepairArbiter {
             boolean repairPermitted,
             @Nullable String source,
             boolean senderUncompared,
-            boolean outOfService) {}
+            boolean outOfService,
+            @Nullable String promotionObstacle) {}
 
     /** The local node. */
     interface Host {
@@ -56,6 +58,9 @@ final class RepairArbiter {
         boolean isDamaged();
 
         boolean isOutOfService();
+
+        @Nullable
+        String findPromotionObstacle();
 
         boolean isRepairRunning();
 
@@ -145,7 +150,8 @@ final class RepairArbiter {
                 state != null && request.requestsRepair() && tryGrantLease(sender, request, state),
                 state == null ? null : state.getRepairSource(sender),
                 state != null && state.isUncompared(sender),
-                host.isOutOfService());
+                host.isOutOfService(),
+                host.findPromotionObstacle());
     }
 
     private synchronized boolean tryGrantLease(String node, Request request, CheckState state) {

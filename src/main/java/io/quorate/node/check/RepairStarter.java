@@ -9,9 +9,14 @@ import io.quorate.sql.CommitService;
 import io.quorate.store.GroupVersion;
 import java.time.Duration;
 import java.util.Set;
+import java.util.TreeSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Starts a {@code group repair}: commits the choice of a node, promotes it and suspends the others. Thread-safe. */
 final class RepairStarter {
+    private static final Logger LOG = LoggerFactory.getLogger(RepairStarter.class);
+    private static final Duration NOTIFICATION_TIMEOUT = Duration.ofSeconds(8);
     private static final Duration PROMOTION_TIMEOUT = Duration.ofSeconds(15);
     private static final Duration PROMOTION_POLL_INTERVAL = Duration.ofMillis(10);
     private static final Duration SWITCHOVER_RETRY_INTERVAL = Duration.ofMillis(100);
@@ -52,7 +57,9 @@ final class RepairStarter {
             });
         } else if (!isSource && isWritablePrimary()) {
             damageMonitor.runBeforeSuspension(() -> {
-                commitChoice(source);
+                runner.setReference(source);
+                damageMonitor.closeEpoch();
+                awaitNotifications();
                 promoteSource(new NodeId(source));
             });
         } else {
@@ -62,18 +69,38 @@ final class RepairStarter {
 
     private void commitChoice(String source) {
         runner.setReference(source);
-        notifyUncomparedNodes();
+        awaitNotifications();
+    }
+
+    /** Repeats the notification until every uncompared node that the primary can reach has confirmed it. */
+    private void awaitNotifications() {
+        Set<String> nodes = new TreeSet<>(listNodesToNotify());
+        Notification notification = new Notification(context.store().getAppliedIndex());
+        boolean isConfirmed = Deadline.after(NOTIFICATION_TIMEOUT)
+                .waitUntil(
+                        () -> {
+                            nodes.removeAll(service.callNodesWithRetry(nodes, notification, RESPONSE_TIMEOUT)
+                                    .keySet());
+                            return runner.listUnreachableNodes().containsAll(nodes);
+                        },
+                        SWITCHOVER_RETRY_INTERVAL);
+        if (!isConfirmed) {
+            LOG.warn("the start of the group repair was not confirmed by nodes={}", nodes);
+        }
     }
 
     /** Does nothing except on the primary. Call it periodically, for the nodes that were unreachable. Blocks. */
     void notifyUncomparedNodes() {
+        Set<String> nodes = listNodesToNotify();
+        service.callNodes(nodes, new Notification(context.store().getAppliedIndex()), RESPONSE_TIMEOUT);
+    }
+
+    private Set<String> listNodesToNotify() {
         if (!isWritablePrimary() || !context.store().getGroupVersion().isAtLeast(GroupVersion.V3)) {
-            return;
+            return Set.of();
         }
         CheckState state = CheckState.readState(context.store());
-        Set<String> nodes =
-                context.listMembers(member -> state.isUncompared(member.id().name()));
-        service.callNodes(nodes, new Notification(context.store().getAppliedIndex()), RESPONSE_TIMEOUT);
+        return context.listMembers(member -> state.isUncompared(member.id().name()));
     }
 
     /** Repeats the switchover, because a quarantined source accepts it only after it has applied the choice. */

@@ -17,6 +17,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import org.jctools.queues.MpscUnboundedArrayQueue;
 import org.jspecify.annotations.Nullable;
@@ -83,6 +84,7 @@ final class CommitPipeline implements CommitService {
     private boolean isPrimary;
     private boolean isDraining;
     private long stepDownNanos;
+    private volatile LongPredicate isEpochClosed = _ -> false;
     private @Nullable Future<?> holdTimer;
 
     CommitPipeline(
@@ -137,7 +139,10 @@ final class CommitPipeline implements CommitService {
                         : "the primary is " + describeMember(roleState.primary());
             case CANDIDATE, STARTING -> "its promotion is in progress; retry";
             case DRAINING -> "a switchover is in progress; retry on the new primary";
-            case PRIMARY -> "the statement began in an earlier epoch; retry";
+            case PRIMARY ->
+                isEpochClosed.test(roleState.epoch())
+                        ? "a group repair has chosen another node; retry on the new primary"
+                        : "the statement began in an earlier epoch; retry";
         };
         return new SqlException(
                 ErrorCode.WRITE_REFUSED,
@@ -248,6 +253,11 @@ final class CommitPipeline implements CommitService {
         isLogBacklogFull = check;
     }
 
+    /** Reads and writes of an epoch for which {@code check} holds are refused, as if the epoch had ended. */
+    void setClosedEpochCheck(LongPredicate check) {
+        isEpochClosed = check;
+    }
+
     /** A write of an epoch that has ended is refused at once. */
     private boolean mustDefer(Request write) {
         return isLogBacklogFull.getAsBoolean() && write.epoch() == getWritableEpoch();
@@ -268,6 +278,10 @@ final class CommitPipeline implements CommitService {
     }
 
     private void submitRequest(Request request, long nowNanos) {
+        if (isEpochClosed.test(request.epoch())) {
+            request.callback().complete(createWriteRefusal());
+            return;
+        }
         byte[] payload = request.payload();
         long result = payload == null
                 ? protocol.requestReadConfirmation(request.epoch())

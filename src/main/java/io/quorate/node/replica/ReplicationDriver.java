@@ -108,6 +108,7 @@ public final class ReplicationDriver implements AutoCloseable {
         commits.setLogBacklogCheck(log::isBacklogFull);
         handle = new ReplicaHandle(protocol, executor, state, feeder, transport, dependencies);
         tableRepair = new TableRepair(dependencies.store(), dependencies.snapshots(), handle);
+        commits.setClosedEpochCheck(tableRepair::isEpochClosed);
         state.setSuspensionCheck(tableRepair::getSuspensionReason);
         retention = new LogRetention(
                 log,
@@ -283,11 +284,17 @@ public final class ReplicationDriver implements AutoCloseable {
 
     /** Call it after reading the applied index, which the protocol must not take for servable while writes are staged. */
     private Readiness findReadiness() {
+        Readiness readiness = findReadinessWithoutSuspension();
+        tableRepair.setPromotionBlocked(readiness == Readiness.DELAYED || readiness == Readiness.UNABLE);
+        return tableRepair.getSuspensionReason() == null ? readiness : Readiness.UNABLE;
+    }
+
+    private Readiness findReadinessWithoutSuspension() {
         if (log.isDiskFull()
                 || isDiskStalled.getAsBoolean()
                 || store.hasStagedWrites()
                 || store.isApplyStopped()
-                || findSuspensionReason() != null) {
+                || participation == Participation.SUSPENDED) {
             return Readiness.UNABLE;
         }
         if (participation == Participation.REPLICA_ONLY || applyLoop.isBlocked() || tableRepair.isApplyPaused()) {

@@ -5,6 +5,7 @@ import io.quorate.node.snapshot.SnapshotInstaller;
 import io.quorate.replication.NodeId;
 import io.quorate.replication.Role;
 import io.quorate.replication.RoleState;
+import io.quorate.sql.CommitService;
 import io.quorate.store.Store;
 import java.time.Duration;
 import java.util.List;
@@ -30,6 +31,8 @@ public final class TableRepair {
     private final AtomicInteger overrideCount = new AtomicInteger();
     private volatile Deadline nextAttempt = Deadline.after(Duration.ZERO);
     private volatile boolean running;
+    private volatile boolean isPromotionBlocked;
+    private volatile long closedEpoch = CommitService.NO_EPOCH;
     private volatile @Nullable String suspensionReason;
     private volatile Supplier<@Nullable String> suspensionCheck = () -> null;
 
@@ -47,6 +50,24 @@ public final class TableRepair {
                     .waitUntil(replica.requestSwitchover(state.epoch(), null)::isDone, Duration.ofMillis(1));
         }
         suspensionReason = reason;
+    }
+
+    /** Refuses every further request of {@code epoch} but keeps the primary role. The caller must end that epoch. */
+    public void closeEpoch(long epoch) {
+        closedEpoch = epoch;
+    }
+
+    public boolean isEpochClosed(long epoch) {
+        return epoch != CommitService.NO_EPOCH && epoch == closedEpoch;
+    }
+
+    /** Returns whether the disk, apply or a build would prevent a switchover to this node even without a suspension. */
+    public boolean isPromotionBlocked() {
+        return isPromotionBlocked;
+    }
+
+    void setPromotionBlocked(boolean isBlocked) {
+        isPromotionBlocked = isBlocked;
     }
 
     public void resumeService() {

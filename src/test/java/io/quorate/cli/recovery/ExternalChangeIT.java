@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.quorate.node.DataDirectory;
+import io.quorate.platform.Directories;
 import io.quorate.store.ExternalChange;
 import io.quorate.testing.ClusterFixture;
 import java.io.File;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -65,6 +67,42 @@ class ExternalChangeIT {
 
             assertFirstReadComplete(node);
         });
+    }
+
+    @Test
+    void repairsAChangedMajority() throws Exception {
+        List<String> nodes = CLUSTER.listReplicas(GROUP).subList(0, 3);
+        for (String node : nodes) {
+            CLUSTER.getProcess(node).stop();
+            ExternalChange.DELETE_ROWS.applyChange(getTablesDirectory(node));
+        }
+
+        nodes.parallelStream().forEach(CLUSTER::startProcess);
+
+        nodes.forEach(this::assertFirstReadComplete);
+    }
+
+    @Test
+    void acceptsNoPassThatPrecededTheChange() throws Exception {
+        String node = CLUSTER.listReplicas(GROUP).getFirst();
+        Path directory = CLUSTER.getConfig().getNode(node).dataDirectory();
+        Path earlierCopy = directory.resolveSibling("earlier-copy");
+        CLUSTER.getProcess(node).stop();
+        assertThat(new ProcessBuilder("cp", "-a", directory.toString(), earlierCopy.toString())
+                        .start()
+                        .waitFor())
+                .isZero();
+        ExternalChange.OPEN_ONLY.applyChange(getTablesDirectory(node));
+        CLUSTER.startProcess(node);
+        assertFirstReadComplete(node);
+
+        CLUSTER.getProcess(node).stop();
+        Directories.deleteRecursively(directory);
+        Files.move(earlierCopy, directory);
+        ExternalChange.DELETE_ROWS.applyChange(getTablesDirectory(node));
+        CLUSTER.startProcess(node);
+
+        assertFirstReadComplete(node);
     }
 
     @Test

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** Five arbiters that call each other directly. */
@@ -161,6 +162,11 @@ class RepairArbiterTest {
         @Override
         public boolean isDamaged() {
             return false;
+        }
+
+        @Override
+        public @Nullable String findPromotionObstacle() {
+            return null;
         }
 
         @Override

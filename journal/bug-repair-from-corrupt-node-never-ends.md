@@ -1,0 +1,15 @@
+# A repair from a corrupt node never ended
+
+**Found by** a model that tested the fixes of `group repair` and of externally changed tables.
+
+**Symptom.** The source had a corrupt block that no read had found. Scans got error 1030, and the four intact nodes stayed suspended.
+
+**Cause.** The range had no digest of the source, so no pass covered another node, and [uncompared nodes no longer serve](bug-uncompared-node-serves-during-repair.md).
+
+**Fix.** A majority decides such a range if no node disagrees with it. A source that is quarantined for corruption is refused.
+Ending the repair instead was rejected, because a majority that the operator has rejected would serve again.
+
+**Cost.** Rows that only the source has in that range remain only in its `quarantine/`. If the others disagree there, the operator must choose again;
+`status` names the command.
+
+**Test.** `RepairSourceIT.endsARepairFromACorruptNode`.
