@@ -110,7 +110,6 @@ class GroupRepairIT {
     void promotesNoUncomparedNodeUntilItIsChosen() throws Exception {
         delayApply(replicas, "10m");
         startRepairWithout(replicas);
-        replicas.forEach(this::waitForComparisonRefusal);
 
         CLUSTER.getProcess(source).kill();
         delayApply(replicas, "0s");
@@ -140,6 +139,7 @@ class GroupRepairIT {
         CLUSTER.runJsonCommand("group", "repair", GROUP, "--from", source, "--yes");
 
         try {
+            rejectedNodes.forEach(this::assertReadRefusal);
             rejectedNodes.forEach(this::waitForComparisonRefusal);
             assertThat(CLUSTER.waitForPrimary(GROUP)).isEqualTo(source);
             waitForReads(formerPrimary);
