@@ -5,6 +5,7 @@ import io.quorate.cli.Confirmation;
 import io.quorate.cluster.Address;
 import io.quorate.cluster.Deadline;
 import io.quorate.cluster.OperationException;
+import io.quorate.cluster.admin.Empty;
 import io.quorate.cluster.admin.GroupMember;
 import io.quorate.cluster.admin.GroupView;
 import io.quorate.cluster.admin.NodeApi;
@@ -55,6 +56,7 @@ public final class RepairGroupCommand extends ClusterCommand {
         confirmation.requireConfirmation(
                 "Replace the data of every node of group %s that differs from %s?".formatted(groupName, sourceId),
                 getErr());
+        verifyFiles(source.member());
         if (view.findPrimary().isPresent()
                 && view.listStatuses().stream()
                         .anyMatch(status -> status.id().equals(sourceId) && status.isServing())) {
@@ -77,6 +79,19 @@ public final class RepairGroupCommand extends ClusterCommand {
                 new Result(groupName, sourceId),
                 "group=%s source=%s\nThe repair has started. 'quorate status --problems' lists it until it ends."
                         .formatted(groupName, sourceId));
+    }
+
+    /** Makes {@code source} detect corrupt files before the choice, because they can stop its apply afterwards. */
+    private void verifyFiles(GroupMember source) {
+        try {
+            callProcess(source.httpAddress(), CheckApi.VERIFY_SOURCE, Empty.INSTANCE);
+        } catch (OperationException e) {
+            if (e.getKind() == OperationException.Kind.REFUSED) {
+                throw e;
+            }
+            // Large tables outlast the timeout, and earlier releases lack the endpoint. The pass reads them anyway.
+            getErr().println("warning: the files of node=%s are not verified: %s".formatted(sourceId, e.getMessage()));
+        }
     }
 
     private boolean promoteSource() {

@@ -105,7 +105,7 @@ final class CheckRunner {
                     "cannot repair group %s from node=%s, which lacks writes that the log no longer holds"
                             .formatted(context.group(), node));
         }
-        if (status.promotionObstacle() != null && !node.equals(context.getNodeName())) {
+        if (status.promotionObstacle() != null && (status.damaged() || !node.equals(context.getNodeName()))) {
             throw OperationException.ofRefusal("cannot repair group %s from node=%s, which cannot be promoted: %s"
                     .formatted(context.group(), node, status.promotionObstacle()));
         }

@@ -55,6 +55,7 @@ public final class CheckService implements AutoCloseable {
     public void registerRoutes(HttpRoutes routes, PrometheusRegistry registry) {
         routes.addEndpoint(CheckApi.PLAN, _ -> runner.planPass());
         routes.addAction(CheckApi.VERIFY_FILES, _ -> context.store().verifyFiles());
+        routes.addAction(CheckApi.VERIFY_SOURCE, _ -> repairStarter.verifySource());
         routes.addEndpoint(CheckApi.STEP, request -> runner.runStep(request, Set.of()));
         routes.addAction(CheckApi.REPAIR, request -> repairStarter.chooseCopy(request.source()));
         registry.register(new GaugeSet<CheckState>(

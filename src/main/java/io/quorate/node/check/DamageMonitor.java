@@ -111,6 +111,11 @@ final class DamageMonitor {
         return arbiter;
     }
 
+    boolean isCorrupt() {
+        QuarantineFiles.Marker current = marker;
+        return current == null ? context.store().isDamaged() : !current.isDivergent();
+    }
+
     boolean isQuarantined() {
         return marker != null;
     }
@@ -423,9 +428,8 @@ final class DamageMonitor {
 
         @Override
         public @Nullable String findPromotionObstacle() {
-            QuarantineFiles.Marker current = marker;
-            if (current != null && !current.isDivergent()) {
-                return current.reason();
+            if (isCorrupt()) {
+                return "a table file is corrupt";
             }
             return repair.isPromotionBlocked()
                             || context.replica().getApplyLag().compareTo(MAX_SOURCE_APPLY_LAG) > 0

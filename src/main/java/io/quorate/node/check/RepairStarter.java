@@ -46,6 +46,15 @@ final class RepairStarter {
                 });
     }
 
+    /** Throws if a file is corrupt, because a peer's snapshot will then replace the copy that was meant. Blocks. */
+    void verifySource() {
+        context.store().verifyFiles();
+        if (damageMonitor.isCorrupt()) {
+            throw OperationException.ofRefusal("cannot repair group %s from node=%s: a table file is corrupt"
+                    .formatted(context.group(), context.getNodeName()));
+        }
+    }
+
     /** Returns once {@code source} is the primary, because no other node may serve before it is compared. Blocks. */
     synchronized void chooseCopy(String source) {
         boolean isSource = source.equals(context.getNodeName());

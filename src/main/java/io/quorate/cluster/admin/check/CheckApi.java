@@ -19,6 +19,10 @@ public final class CheckApi {
     public static final Endpoint<Empty, Empty> VERIFY_FILES =
             Endpoint.ofCommand("check/verify-files", Empty.class, Empty.class);
 
+    /** Like {@link #VERIFY_FILES} for the source of a repair, and is refused if a file is corrupt. */
+    public static final Endpoint<Empty, Empty> VERIFY_SOURCE =
+            Endpoint.ofCommand("check/verify-source", Empty.class, Empty.class);
+
     /** Makes the group repair every node whose data differs from that of one node. */
     public static final Endpoint<RepairRequest, Empty> REPAIR =
             Endpoint.ofCommand("check/repair", RepairRequest.class, Empty.class);
