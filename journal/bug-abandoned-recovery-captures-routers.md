@@ -29,6 +29,9 @@ and stays retired after a restart, so a router that starts while the current mem
 even over four members. And a hung node counted as in use beside a restarted current one. Now only clients' transactions count, the last uses are compared, and no group retires for a smaller one.
 So a rebuilt group and a stray sole member that has taken writes both stay writable. It also found two tests weaker; both have their cases again.
 
+The next tester found three more. The first start of a restore counted as use, where now the restore's own time does. A coordinator's update of a rollout counted, and is now excluded by its user.
+DDL and imports did not count, and now do. The ranking remains a heuristic, and no test has a router beside two writable sole members.
+
 **Cost.** The status has the field `usage`, which earlier releases ignore. While its cluster file lists a non-member, each node of a recovered or restored group reads the other nodes' statuses twice a second,
 and a primary replaces one small file as often. A router whose group has retired may need a restart.
 

@@ -214,6 +214,7 @@ public final class Node implements AutoCloseable {
         driver.getWriteAdmission()
                 .setTableBytesEstimator(
                         new WriteSizeEstimator(store::getCatalog, migrations::findQueueHead)::estimateTableBytes);
+        usageMarker.trackChanges(engine, routes);
         long initialEpoch = storage.getLogFiles().getRecoveredState().state().epoch();
         startReplication(engine);
         resources.register(disk).start();
@@ -263,7 +264,6 @@ public final class Node implements AutoCloseable {
     private SqlEngine createSqlEngine(DdlService ddlService) {
         CommitService commits = driver.getCommitService();
         SqlEngine engine = resources.register(new SqlEngine(store, commits, ddlService));
-        engine.setWriteListener(usageMarker::recordUse);
         driver.getReplica().addStateListener(() -> {
             if (commits.getWritableEpoch() == CommitService.NO_EPOCH) {
                 engine.handleStepDown();

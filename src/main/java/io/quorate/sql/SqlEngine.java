@@ -7,6 +7,7 @@ import io.quorate.sql.transaction.RowNumbering;
 import io.quorate.store.Store;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -50,9 +51,9 @@ public final class SqlEngine implements AutoCloseable {
         return services.getTransactions().getGate().awaitCommits(tableId);
     }
 
-    /** Runs {@code listener} before each transaction submits its writes. */
-    public void setWriteListener(Runnable listener) {
-        services.getTransactions().setWriteListener(listener);
+    /** Passes the user of each DDL statement, and of each commit with writes, to {@code listener}. */
+    public void setWriteListener(Consumer<String> listener) {
+        services.setWriteListener(listener);
     }
 
     /** Returns whether a schema change or a session holds any table. */

@@ -102,7 +102,7 @@ public record NodeStatus(
             @Nullable Double readP99Millis) {}
 
     /**
-     * When the node committed a client's transaction, or began or joined a recovered or restored group.
+     * When the node made a change for a client or an operator, was recovered, or joined a recovered or restored group.
      *
      * @param startTime the first such time of this process
      * @param lastUseTime the last such time of any process, recorded only while the node looks for other identities
@@ -136,8 +136,11 @@ public record NodeStatus(
 
     /** Returns whether the group was restored or recovered after {@code time}, by the clock of the host that did so. */
     public boolean isRestoredAfter(Instant time) {
-        return getRestoreId() != null
-                && FIRST_RANGE_TIME.plusSeconds(computeEpochRange(epoch) - 1).isAfter(time);
+        return getRestoreId() != null && computeRestoreTime().isAfter(time);
+    }
+
+    Instant computeRestoreTime() {
+        return FIRST_RANGE_TIME.plusSeconds(computeEpochRange(epoch) - 1);
     }
 
     /** Returns a value that changes with each restore or recovery of the group, and is null before the first. */

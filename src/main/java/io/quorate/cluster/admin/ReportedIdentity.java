@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -114,8 +115,7 @@ public record ReportedIdentity(List<NodeStatus> statuses) {
         return streamUsages()
                 .map(NodeStatus.Usage::lastUseTime)
                 .filter(Objects::nonNull)
-                .max(Comparator.naturalOrder())
-                .orElse(Instant.MIN);
+                .reduce(getNewestStatus().computeRestoreTime(), BinaryOperator.maxBy(Comparator.naturalOrder()));
     }
 
     private Stream<NodeStatus.Usage> streamUsages() {

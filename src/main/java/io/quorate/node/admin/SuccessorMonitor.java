@@ -42,8 +42,7 @@ public final class SuccessorMonitor {
         this.credentials = credentials;
         this.node = node;
         statusReader = new StatusReader(node);
-        // The first epoch of a range has no primary: the node has not run since its restore.
-        usedEpochRange = computeEpochRange(initialEpoch - 1);
+        usedEpochRange = computeEpochRange(initialEpoch);
     }
 
     /**

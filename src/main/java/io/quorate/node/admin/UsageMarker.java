@@ -1,12 +1,20 @@
 package io.quorate.node.admin;
 
 import io.quorate.cluster.AtomicFiles;
+import io.quorate.cluster.admin.AccountApi;
+import io.quorate.cluster.admin.Endpoint;
 import io.quorate.cluster.admin.NodeStatus;
+import io.quorate.cluster.admin.importer.ImportApi;
+import io.quorate.cluster.admin.migration.MigrationApi;
+import io.quorate.cluster.http.HttpRoutes;
+import io.quorate.cluster.security.Credentials;
+import io.quorate.sql.SqlEngine;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +36,24 @@ public final class UsageMarker {
         }
     }
 
-    public void recordUse() {
+    /** Counts the changes that clients and operators request, but not those that a node or coordinator makes by itself. */
+    public void trackChanges(SqlEngine engine, HttpRoutes routes) {
+        engine.setWriteListener(user -> {
+            if (!user.equals(Credentials.INTERNAL_USER)) {
+                recordUse();
+            }
+        });
+        Stream.<Endpoint<?, ?>>of(
+                        AccountApi.ADD,
+                        AccountApi.SET_PASSWORD,
+                        AccountApi.REMOVE,
+                        MigrationApi.START,
+                        ImportApi.START,
+                        ImportApi.COMPLETE)
+                .forEach(endpoint -> routes.addSuccessListener(endpoint, this::recordUse));
+    }
+
+    void recordUse() {
         if (unsavedUseTime == null) {
             Instant now = Instant.now();
             if (startTime == null) {

@@ -258,6 +258,7 @@ final class StatementExecutor {
             boolean databaseExisted = hasCurrentDatabase();
             session.ddlStarted = true;
             UpdateResult result = session.services.ddl.execute(text, execution);
+            session.services.writeListener.accept(session.options.user());
             if (databaseExisted && !hasCurrentDatabase()) {
                 session.state.setDatabase(null);
             }

@@ -322,6 +322,10 @@ public final class Transaction {
         return restarted;
     }
 
+    public boolean hasWrites() {
+        return !undoLog.isEmpty();
+    }
+
     /** Ends the transaction, unless this method throws {@link Suspension}. A submitted commit completes on {@code executor}. */
     public CompletableFuture<@Nullable Void> commit(
             @Nullable SessionResult sessionResult, LockRequester requester, Executor executor) {
@@ -345,7 +349,6 @@ public final class Transaction {
         long replyDelayNanos = reserveReplyDelay();
         // Started before the submission, so that a step-down either refuses the entry or ends the timer.
         CompletableFuture<Boolean> timer = replyDelayNanos == 0 ? null : manager.startReplyTimer(replyDelayNanos);
-        manager.writeListener.run();
         Commit commit = new Commit(executor);
         // The monitor keeps finishCommit from running before the release when a worker thread commits.
         synchronized (this) {

@@ -17,7 +17,6 @@ import org.jspecify.annotations.Nullable;
 public final class TransactionManager {
     final Store store;
     final CommitService commitService;
-    volatile Runnable writeListener = () -> {};
     final TransactionMemory memory;
     private final LongPredicate mayBeMigrating;
     final Semaphore largeCommitPermit = new Semaphore(1, true);
@@ -140,9 +139,5 @@ public final class TransactionManager {
             }
         }
         return state;
-    }
-
-    public void setWriteListener(Runnable listener) {
-        writeListener = listener;
     }
 }

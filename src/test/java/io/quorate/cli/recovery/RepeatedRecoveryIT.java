@@ -176,6 +176,24 @@ class RepeatedRecoveryIT {
         assertThat(table.readRows(OLD_ID)).hasSize(5000);
     }
 
+    @Test
+    void retiresRestoreThatFirstStartsAfterLaterDdl() throws SQLException {
+        RecoveryFixture table = new RecoveryFixture(cluster);
+        table.assertCompleteOnEveryMember();
+        String backup = cluster.getCluster().getDirectory().resolve("backup").toString();
+        cluster.runCommand("backup", "create", GROUP, backup).assertExitCode(0);
+        recoverAndKillOldNode(table);
+        table.eraseNode(ABANDONED_ID);
+        cluster.runCommand("backup", "restore", backup, "--to", ABANDONED_ID).assertExitCode(0);
+        startSoleMember(OLD_ID);
+        cluster.executeSql(GROUP, "CREATE TABLE shop.added (id INT PRIMARY KEY)");
+
+        cluster.startProcess(ABANDONED_ID);
+
+        assertRetired(table, ABANDONED_ID);
+        cluster.executeSql(GROUP, "SELECT * FROM shop.added");
+    }
+
     /** The abandoned node takes a write while the rebuilt group is stopped, so both stay writable. */
     @Test
     void keepsRebuiltGroupBesideSoleMemberInUse() throws SQLException {

@@ -15,6 +15,8 @@ class ReportedIdentityTest {
     @CsvSource({
         "neither in use, 1/n1/0/10, 2/n2/0/20, n2",
         "neither in use and the earlier one written last, 1/n1/0/30, 2/n2/0/20, n1",
+        "restore after the last use, 1/n1/5/10, 20/n2/0/0, n2",
+        "use after a restore that never ran, 1/n1/5/30, 20/n2/0/0, n1",
         "no recorded use, 1/n1/0/0, 2/n2/0/0, n2",
         "only the earlier one in use, 1/n1/25/25, 2/n2/0/20, n1",
         "the earlier one has hung since its use, 1/n1/5/5, 2/n2/0/20, n2",
@@ -75,6 +77,8 @@ class ReportedIdentityTest {
     }
 
     private static Instant parseTime(String seconds) {
-        return seconds.equals("0") ? null : Instant.ofEpochSecond(Long.parseLong(seconds));
+        return seconds.equals("0")
+                ? null
+                : Instant.parse("2026-01-01T00:00:00Z").plusSeconds(Long.parseLong(seconds));
     }
 }
