@@ -28,6 +28,7 @@ final class ChangeApplier {
     private final TransactionQueue queue;
     private final Map<String, GtidSet> snapshots = new HashMap<>();
     private final ExecutorService prefetchThreads;
+    private volatile boolean isIdle;
 
     ChangeApplier(RunContext context, Store store, LagMonitor lag) {
         this.store = store;
@@ -42,12 +43,18 @@ final class ChangeApplier {
 
     void applyTransactions() {
         List<SourceTransaction> transactions = queue.takeTransactions();
+        isIdle = transactions.isEmpty() && queue.isSourceIdle();
         new ChangedRows(transactions)
                 .splitIntoBatches(ROWS_PER_PREFETCH).stream()
                         .map(batch -> CompletableFuture.runAsync(() -> prefetchRows(batch), prefetchThreads))
                         .toList()
                         .forEach(ExecutionControl::joinFuture);
         transactions.forEach(this::applyTransaction);
+    }
+
+    /** Returns whether every transaction in the binary log is applied. Thread-safe. */
+    boolean isIdle() {
+        return isIdle;
     }
 
     /** Loads the rows into the row cache, so that their disk reads overlap and do not hold the writer's lock. */

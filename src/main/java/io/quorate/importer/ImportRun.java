@@ -66,12 +66,13 @@ final class ImportRun {
         isConnected = true;
         scope.startLoop("commit", COMMIT_INTERVAL, () -> writer.runAtomically(writer::submitEntry));
         keylessTables.copyTables();
-        scope.startLoop("apply", ChangeApplier.INTERVAL, new ChangeApplier(context, store, lag)::applyTransactions);
+        ChangeApplier applier = new ChangeApplier(context, store, lag);
+        scope.startLoop("apply", ChangeApplier.INTERVAL, applier::applyTransactions);
         SourceConnection lagConnection = openConnection();
         UnloggedGtidMonitor unloggedGtids = new UnloggedGtidMonitor(lagConnection, writer.getPosition());
         scope.startLoop("lag", LagMonitor.INTERVAL, () -> {
             lag.measureLag(lagConnection, writer.getPosition());
-            unloggedGtids.checkSource();
+            unloggedGtids.checkSource(applier.isIdle());
         });
 
         if (enterState(State.COPYING)) {

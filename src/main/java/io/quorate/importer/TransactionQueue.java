@@ -11,15 +11,18 @@ final class TransactionQueue {
     private static final long MAX_BYTES = Runtime.getRuntime().maxMemory() / 64;
     private static final int TRANSACTION_OVERHEAD_BYTES = 128;
 
+    private final BinlogStream stream;
     private List<SourceTransaction> transactions = new ArrayList<>();
     private long queuedBytes;
 
-    private TransactionQueue() {}
+    private TransactionQueue(BinlogStream stream) {
+        this.stream = stream;
+    }
 
     /** Starts reading the transactions that are not in {@code gtids}. */
     static TransactionQueue startReading(RunContext context, String gtids) {
-        TransactionQueue queue = new TransactionQueue();
         BinlogStream stream = new BinlogStream(context.source());
+        TransactionQueue queue = new TransactionQueue(stream);
         BinlogDecoder decoder = new BinlogDecoder(context.schema().database(), context.tables(), transaction -> {
             context.scope().waitUntil(queue::hasCapacity);
             queue.addTransaction(transaction);
@@ -27,6 +30,10 @@ final class TransactionQueue {
         context.scope().addCleanup(stream::close);
         context.scope().startThread("binlog", () -> stream.readEvents(gtids, decoder));
         return queue;
+    }
+
+    boolean isSourceIdle() {
+        return stream.isIdle();
     }
 
     private synchronized boolean hasCapacity() {

@@ -11,7 +11,7 @@ import java.time.Duration;
  * to one thread.
  */
 final class UnloggedGtidMonitor {
-    /** A transaction can also be committed, sent and purged between two samples. It is applied within this time. */
+    /** Outlasts the heartbeats that were in transit before a transaction. */
     private static final Duration APPLY_TIMEOUT = Duration.ofSeconds(10);
 
     private final SourceConnection connection;
@@ -19,6 +19,7 @@ final class UnloggedGtidMonitor {
     private String loggedGtids;
     private Deadline deadline = Deadline.after(APPLY_TIMEOUT);
     private String suspectGtids = "";
+    private GtidSet precedingGtids = new GtidSet("");
 
     UnloggedGtidMonitor(SourceConnection connection, BinlogPosition position) {
         this.connection = connection;
@@ -26,11 +27,17 @@ final class UnloggedGtidMonitor {
         loggedGtids = position.formatStartedGtids();
     }
 
-    void checkSource() {
+    /** A transaction can also be committed, sent and purged between two samples, so the import must first pass its position. */
+    void checkSource(boolean isApplyIdle) {
         if (position.containsAll(new GtidSet(suspectGtids))) {
             String executedGtids = connection.readExecutedGtids().toString();
             suspectGtids = connection.readPurgedGtidsExcept(loggedGtids);
             loggedGtids = executedGtids;
+            if (!suspectGtids.isEmpty()) {
+                precedingGtids = connection.readExecutedGtids();
+            }
+            deadline = Deadline.after(APPLY_TIMEOUT);
+        } else if (!isApplyIdle && new GtidSet(position.formatStartedGtids()).isContainedWithin(precedingGtids)) {
             deadline = Deadline.after(APPLY_TIMEOUT);
         } else if (deadline.isExpired()) {
             throw new ImportException(

@@ -3,6 +3,7 @@ package io.quorate.importer.source;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.github.shyiko.mysql.binlog.BinaryLogClient;
+import com.github.shyiko.mysql.binlog.event.EventType;
 import com.github.shyiko.mysql.binlog.network.SSLMode;
 import com.github.shyiko.mysql.binlog.network.ServerException;
 import com.github.shyiko.mysql.binlog.network.protocol.command.QueryCommand;
@@ -43,6 +44,7 @@ public final class BinlogStream implements AutoCloseable {
     private final Socket socket = new MeteredSocket();
     private @Nullable Exception failure;
     private long bytesSinceEvent;
+    private volatile boolean isIdle;
 
     /** Ends the stream before the library assembles an event that could exhaust the heap. */
     private final class MeteredSocket extends Socket {
@@ -54,6 +56,7 @@ public final class BinlogStream implements AutoCloseable {
                     checkEventSize(bytesSinceEvent);
                     int count = super.read(buffer, offset, length);
                     bytesSinceEvent += count;
+                    isIdle = false;
                     return count;
                 }
             };
@@ -77,6 +80,7 @@ public final class BinlogStream implements AutoCloseable {
         BinaryLogClient client = createClient(gtids);
         client.registerEventListener(event -> {
             bytesSinceEvent = 0;
+            isIdle = event.getHeader().getEventType() == EventType.HEARTBEAT;
             try {
                 if (failure == null) {
                     decoder.decodeEvent(event);
@@ -112,6 +116,11 @@ public final class BinlogStream implements AutoCloseable {
                 new ImportException("the source cannot send its binary log: " + e.getMessage(), e);
             case Exception e -> new SourceUnavailableException(source, e);
         };
+    }
+
+    /** Returns whether the last bytes were a heartbeat, which the source sends when it has no event. Thread-safe. */
+    public boolean isIdle() {
+        return isIdle;
     }
 
     private BinaryLogClient createClient(String gtids) {
