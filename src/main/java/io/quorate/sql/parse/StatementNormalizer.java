@@ -3,6 +3,7 @@ package io.quorate.sql.parse;
 import io.quorate.schema.ByteWriter;
 import io.quorate.schema.value.Numbers;
 import io.quorate.sql.SqlLimits;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -131,10 +132,12 @@ public final class StatementNormalizer {
                 throw Lexer.createSyntaxError(text, lexer.getStart(), limit);
             }
             if (lexer.isAfterComment()) {
-                flushPendingText(lexer.getStart());
-                output.writeByte(' ');
+                replaceComment();
             }
             previous = handleToken(previous == Action.KEEP_OPERANDS);
+        }
+        if (lexer.isAfterComment() && endsWithTwoDashes()) {
+            replaceComment();
         }
         while (lexer.isSymbol(';')) {
             lexer.readToken();
@@ -144,6 +147,17 @@ public final class StatementNormalizer {
         }
         flushPendingText(limit);
         return new StatementText(output.toByteArray(), mode);
+    }
+
+    private void replaceComment() {
+        // A space after two minus signs would start a comment.
+        byte[] separator = (endsWithTwoDashes() ? "/**/" : " ").getBytes(StandardCharsets.US_ASCII);
+        flushPendingText(lexer.getStart());
+        output.writeBytes(separator);
+    }
+
+    private boolean endsWithTwoDashes() {
+        return pendingEnd - pendingStart >= 2 && text[pendingEnd - 1] == '-' && text[pendingEnd - 2] == '-';
     }
 
     private Action handleToken(boolean keepOperands) {
