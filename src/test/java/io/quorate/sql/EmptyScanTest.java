@@ -76,6 +76,15 @@ class EmptyScanTest extends EngineTestBase {
     }
 
     @Test
+    void assignsVariableAfterFalseVariable() {
+        first.executeAll("SET @flag = 0, @v = 1", "SELECT id FROM t WHERE @flag = 1 AND (@v := 2)");
+        String value = first.execute("SELECT @v");
+
+        ExpectedFailure.assertStillFails(
+                "bug-false-constant-skips-side-effects", () -> assertThat(value).isEqualTo("2"));
+    }
+
+    @Test
     void reportsWarningOfConstantOnce() {
         assertThat(first.execute("SELECT COUNT(*) FROM t WHERE '1a'")).isEqualTo("2");
 
