@@ -16,6 +16,13 @@ class RareStatementTest extends EngineTestBase {
     }
 
     @Test
+    void refusesMissingDefaultDespiteIgnore() {
+        first.executeAll("CREATE TABLE u (id INT PRIMARY KEY, n INT)", "INSERT INTO u VALUES (1, 1)");
+
+        assertThat(first.execute("UPDATE IGNORE u SET n = DEFAULT(id)")).isEqualTo("error 1364");
+    }
+
+    @Test
     void takesSnapshotAtMetadataQuery() {
         first.executeAll("BEGIN");
         assertThat(first.execute("SHOW TABLES")).isEqualTo("t");

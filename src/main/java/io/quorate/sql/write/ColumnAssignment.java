@@ -2,9 +2,11 @@ package io.quorate.sql.write;
 
 import io.quorate.schema.CharacterSet;
 import io.quorate.schema.Column;
+import io.quorate.schema.ColumnDefault;
 import io.quorate.schema.ColumnType;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
+import io.quorate.schema.TypeKind;
 import io.quorate.schema.value.Binary;
 import io.quorate.schema.value.Text;
 import io.quorate.schema.value.Utf8;
@@ -39,6 +41,11 @@ record ColumnAssignment(int position, @Nullable Evaluator source) {
             int position = targets.getPosition(name, CLAUSE);
             if (call.name().equals("DEFAULT")) {
                 Column column = table.getColumn(position);
+                if (column.defaultValue() instanceof ColumnDefault.None
+                        && !column.nullable()
+                        && column.type().kind() != TypeKind.ENUM) {
+                    throw RowEditor.createNoDefaultError(column);
+                }
                 return scope.bindColumn(position)
                         .withEvaluator((_, context) -> RowEditor.getDefaultValue(column, context));
             }

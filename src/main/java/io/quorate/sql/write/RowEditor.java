@@ -75,8 +75,7 @@ final class RowEditor {
             case ColumnDefault.None _ when column.nullable() -> null;
             case ColumnDefault.None _, ColumnDefault.Dropped _, ColumnDefault.Generated _ -> {
                 if (column.type().kind() != TypeKind.ENUM) {
-                    context.reportInvalidData(new SqlException(
-                            ErrorCode.NO_DEFAULT_VALUE, "Field '" + column.name() + "' doesn't have a default value"));
+                    context.reportInvalidData(createNoDefaultError(column));
                 }
                 yield column.nullable() ? null : Coercion.getImplicitDefault(column.type());
             }
@@ -210,5 +209,10 @@ final class RowEditor {
                 }
             }
         }
+    }
+
+    static SqlException createNoDefaultError(Column column) {
+        return new SqlException(
+                ErrorCode.NO_DEFAULT_VALUE, "Field '" + column.name() + "' doesn't have a default value");
     }
 }
