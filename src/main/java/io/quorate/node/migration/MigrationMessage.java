@@ -45,10 +45,11 @@ sealed interface MigrationMessage {
             return builds.stream().filter(build -> build.buildId() == buildId).findAny();
         }
 
-        /** Returns whether this node has a build, other than a failed one, that has ended on {@code primary}. */
+        /** Returns whether this node is still working on a build that has ended on {@code primary}. */
         boolean isCatchingUpWith(Report primary) {
             return builds.stream()
                     .anyMatch(build -> !build.isFailed()
+                            && !build.isReady()
                             && build.buildId() <= primary.appliedIndex()
                             && primary.findBuild(build.buildId()).isEmpty());
         }

@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class MigrationMessageTest {
 
     @ParameterizedTest
-    @CsvSource({"10,BACKFILL,true", "10,FAILED,false", "20,BACKFILL,false", "40,BACKFILL,false"})
+    @CsvSource({"10,BACKFILL,true", "10,FAILED,false", "10,READY,false", "20,BACKFILL,false", "40,BACKFILL,false"})
     void countsOnlyAWorkingBuildOfAnEndedMigrationAsCatchingUp(long buildId, Phase phase, boolean expected) {
         assertThat(createReport(buildId, phase).isCatchingUpWith(createReport(20, Phase.READY)))
                 .isEqualTo(expected);
