@@ -13,7 +13,6 @@ import io.quorate.store.PendingCheck;
 import io.quorate.store.ReadView;
 import io.quorate.store.Store;
 import io.quorate.store.bulk.BulkReader;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -36,8 +35,6 @@ final class Capture implements CaptureHook {
     /** Bounds the checks that a confirmation of readiness makes. It covers the bulk writes between two steps. */
     static final int MAX_READY_BACKLOG = 16 * MAX_CHECKS_PER_STEP;
 
-    private static final long DEFERRED_STEP_NANOS = Duration.ofMillis(10).toNanos();
-
     private final BuildEnvironment environment;
     private final ShadowKeyspaces keyspaces;
     private final Applier applier;
@@ -52,6 +49,7 @@ final class Capture implements CaptureHook {
     /** The changes beyond the budget of their entry, and all later ones until the queue is empty. */
     private final StoredQueue<DeferredChange> deferredChanges;
 
+    private final DrainBudget drainBudget = new DrainBudget();
     private final Consumer<Capture> deferralListener;
     private final RowEntries oldEntries;
     private final RowEntries newEntries;
@@ -288,6 +286,7 @@ final class Capture implements CaptureHook {
             isStateWithheld = true;
             deleteState(environment.plan(), batch);
         }
+        drainBudget.countAddedChange(change.logIndex(), !hasDeferredChanges());
         deferredChanges.addValue(change.encode(), batch);
         deferralListener.accept(this);
     }
@@ -299,15 +298,17 @@ final class Capture implements CaptureHook {
 
     /** Records the oldest deferred changes for a bounded time. The batch must be written. */
     void recordDeferredChanges(Batch batch) {
-        long startNanos = System.nanoTime();
+        drainBudget.startStep();
         runStep(batch, () -> {
             try (ReadView view = environment.store().openLatestView()) {
                 do {
                     DeferredChange change = deferredChanges.listOldest(view, 1).getFirst();
                     recordChange(change.logIndex(), change.primaryKey(), change.before(), change.after(), batch);
                     deferredChanges.removeBefore(deferredChanges.getHeadPosition() + 1, batch);
-                } while (hasDeferredChanges() && System.nanoTime() - startNanos < DEFERRED_STEP_NANOS);
+                    drainBudget.countRecordedChange();
+                } while (hasDeferredChanges() && drainBudget.canContinueStep(batch.getSizeBytes()));
             }
+            drainBudget.finishStep();
             if (isStateWithheld && !hasDeferredChanges()) {
                 isStateWithheld = false;
                 writeState(state, batch);
@@ -353,7 +354,11 @@ final class Capture implements CaptureHook {
 
     @Override
     public long reserveReplyDelay() {
-        return failure == null ? evaluationBudget.reserveReplyDelay() : 0;
+        return failure == null
+                ? Math.max(
+                        evaluationBudget.reserveReplyDelay(),
+                        drainBudget.computeReplyDelay(deferredChanges.getLength()))
+                : 0;
     }
 
     @Override

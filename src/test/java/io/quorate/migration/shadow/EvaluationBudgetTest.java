@@ -92,6 +92,30 @@ class EvaluationBudgetTest {
     }
 
     @Test
+    void drainsDeferredChangesWhileSmallEntriesContinue(@TempDir Path directory) {
+        try (BuildScenario scenario = createScenario(directory)) {
+            TestNode node = scenario.node;
+            Applier applier = node.getStore().getApplier();
+            waitForBuild(scenario);
+            int rowCount = insertRowsUntilSomeAreDeferred(scenario, directory.resolve("deferred"));
+            int rowsPerEntry = 16;
+
+            // At least one step follows each entry, and must leave the queue shorter than it was before that entry.
+            boolean isDrained = IntStream.range(0, rowCount)
+                    .map(entryIndex -> rowCount + entryIndex * rowsPerEntry)
+                    .mapToObj(firstId -> encodeInsertions(scenario, firstId, firstId + rowsPerEntry))
+                    .anyMatch(payload -> node.submit(_ -> {
+                                applier.apply(applier.getCurrentIndex(), payload);
+                                applier.writeBatch();
+                                return node.getBuilder().confirmReady();
+                            })
+                            .join());
+
+            assertThat(isDrained).isTrue();
+        }
+    }
+
+    @Test
     void refusesNewerFormatVersionOfDeferredChange() {
         FormatAssertions.assertRefusesNewerVersion(
                 "deferred row change", () -> DeferredChange.decode(new byte[] {FormatAssertions.NEWER_VERSION}));
