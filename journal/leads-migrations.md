@@ -22,3 +22,13 @@ Settled by earlier fixes, as their files and the code show, and not run again:
 | A resumed build waits for an index that apply cannot reach | [bug-resumed-build-waits-for-stopped-apply.md](bug-resumed-build-waits-for-stopped-apply.md) |
 | Apply lag or a low estimate keeps a slow primary; a drained target is chosen again | [bug-unbounded-waits-before-cut-over.md](bug-unbounded-waits-before-cut-over.md) |
 | A left-out node serves old reads without a limit | [bug-replica-serves-old-reads-without-limit.md](bug-replica-serves-old-reads-without-limit.md) |
+
+Not tried, from a model that tested [deferred changes](bug-batch-update-rolls-back-check.md) and other late fixes, and from the one that fixed its finds:
+
+- The deferred queue has no size limit: many writers of large transactions, or a nearly full disk. [One such writer delays the cut-over](bug-deferred-queue-never-drains.md).
+- The latency of other tables while that queue drains.
+- Backups during a deferral, and read transactions that span one and the cut-over.
+- Below group version 3, a restart during a deferral discards the build, as `EvaluationBudgetTest` asserts.
+- A cut-over with slow commits, and a failed primary whose blocked replicas are all drained.
+- A lagging replica whose build of an ended migration is paused or blocked by conflicts may still get every grace period.
+- Commit 2682ab13 (Flush the tables after 10 s of apply time): the replay time, and its flush on a full disk.
