@@ -130,7 +130,7 @@ class StoredExpressionTest {
     @ValueSource(strings = {"s NOT LIKE 'a\u200Db'", "t = '10:00:00.4'", "CONCAT(s, '😀') NOT LIKE '%😁'"})
     void keepsResultsOfVersion2InItsMigrations(String condition) {
         TableDefinition source = createTable("s VARCHAR(9) COLLATE utf8mb4_unicode_ci, t TIME");
-        TableDefinition target = alterTable(source, "ADD CHECK (" + condition + ")");
+        TableDefinition target = alterTableInVersion3(source, "ADD CHECK (" + condition + ")");
         byte[] row = new RowCodec(source).encodeRow(new Object[] {1L, Text.of("a b"), Duration.ofHours(10)});
         Consumer<ConversionVersion> converter =
                 version -> new RowConverter(source, target, ZoneOffset.UTC, version, null)
@@ -144,7 +144,7 @@ class StoredExpressionTest {
     @CsvSource({"V2, 0.000000000", "V3, 0"})
     void storesZeroQuotientByConversionVersion(ConversionVersion version, String expectedText) {
         TableDefinition source = createTable("n INT");
-        TableDefinition target = alterTable(source, "ADD c CHAR(20) AS (n / 3)");
+        TableDefinition target = alterTableInVersion3(source, "ADD c CHAR(20) AS (n / 3)");
         byte[] row = new RowCodec(source).encodeRow(new Object[] {1L, 0L});
         ByteWriter converted = new ByteWriter();
         new RowConverter(source, target, ZoneOffset.UTC, version, null).convertRow(row, 0, row.length, converted);
@@ -183,6 +183,10 @@ class StoredExpressionTest {
     private static TableDefinition createTable(String elements) {
         return ((CreateTable) DdlParser.parseStatement("CREATE TABLE t (id INT PRIMARY KEY, " + elements + ")", "test"))
                 .buildDefinition(Collation.DEFAULT, ZoneOffset.UTC);
+    }
+
+    private static TableDefinition alterTableInVersion3(TableDefinition source, String actions) {
+        return ExpressionVersions.assignVersion(alterTable(source, actions), source, ConversionVersion.V3);
     }
 
     private static TableDefinition alterTable(TableDefinition source, String actions) {
