@@ -36,6 +36,17 @@ class StoredYearUpgradeTest extends EngineTestBase {
     }
 
     @Test
+    void keepsResultsOfOldExpressionsAfterUpgrade() {
+        first.executeAll(
+                "CREATE TABLE u (s CHAR(20), n INT, c CHAR(20) AS (n * 1.000), CHECK (TIMEDIFF(s, '890:00:00') > 0))");
+        engine.raiseGroupVersion();
+
+        assertThat(first.execute("INSERT INTO u (s, n) VALUES ('900:00:00', 0)"))
+                .isEqualTo("ok 1");
+        assertThat(first.execute("SELECT c FROM u")).isEqualTo("0.000");
+    }
+
+    @Test
     void rejectsNegativeDifferenceInNewTable() {
         engine.raiseGroupVersion();
         first.executeAll("CREATE TABLE u (d DATE, n INT AS (YEAR(d) - 2000))");

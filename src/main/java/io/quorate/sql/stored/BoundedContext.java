@@ -65,7 +65,7 @@ final class BoundedContext implements SessionlessContext {
 
     @Override
     public boolean usesVersion2Results() {
-        return !version.isAtLeast(ConversionVersion.V3);
+        return !version.isAtLeast(ConversionVersion.V3) || SessionlessContext.super.usesVersion2Results();
     }
 
     @Override

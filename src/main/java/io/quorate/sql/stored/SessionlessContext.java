@@ -1,6 +1,7 @@
 package io.quorate.sql.stored;
 
 import io.quorate.schema.Collation;
+import io.quorate.schema.ConversionVersion;
 import io.quorate.schema.value.Binary;
 import io.quorate.schema.value.Temporals;
 import io.quorate.schema.value.Text;
@@ -18,6 +19,12 @@ interface SessionlessContext extends EvaluationContext {
     @Override
     default ZoneId getTimeZone() {
         return ZoneOffset.UTC;
+    }
+
+    /** An expression is evaluated in the scope of the version that defined it. */
+    @Override
+    default boolean usesVersion2Results() {
+        return !ConversionVersion.getCurrent().isAtLeast(ConversionVersion.V3);
     }
 
     /** MySQL converts a string with an offset to the zone of the session that writes or reads the row. */

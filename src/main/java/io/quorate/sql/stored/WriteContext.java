@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 record WriteContext(EvaluationContext statement) implements SessionlessContext {
     @Override
     public boolean usesVersion2Results() {
-        return statement.usesVersion2Results();
+        return statement.usesVersion2Results() || SessionlessContext.super.usesVersion2Results();
     }
 
     @Override
