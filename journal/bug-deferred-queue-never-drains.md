@@ -16,6 +16,6 @@ The tester's migration now completes within about 3 s under load, with one write
 
 **Open.** Transactions that each exceed their entry's budget, and follow each other without a pause, still keep the cut-over from starting. With one client
 that updated all 20,000 rows for 46 s, the migration ended only 2 s after the last write. Before the deferral such a load rolled it back.
-Delaying replies by the whole queue was not tried, because one large transaction would then delay every small one by seconds. No test covers this case or the delay of replies.
+Delaying replies by the whole queue was not tried, because one large transaction would then delay every small one by seconds. `becomesReadyBetweenRepeatedCostlyEntries` is the expected failure. No test covers the delay of replies.
 
 **Test.** `EvaluationBudgetTest.drainsDeferredChangesWhileSmallEntriesContinue` failed without the fix.

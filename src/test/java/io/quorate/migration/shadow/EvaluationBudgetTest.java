@@ -15,6 +15,7 @@ import io.quorate.store.Applier;
 import io.quorate.store.GroupVersion;
 import io.quorate.store.Store;
 import io.quorate.store.payload.WriteEntryBuilder;
+import io.quorate.testing.ExpectedFailure;
 import io.quorate.testing.FormatAssertions;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -112,6 +113,27 @@ class EvaluationBudgetTest {
                             .join());
 
             assertThat(isDrained).isTrue();
+        }
+    }
+
+    @Test
+    void becomesReadyBetweenRepeatedCostlyEntries(@TempDir Path directory) {
+        try (BuildScenario scenario = createScenario(directory)) {
+            TestNode node = scenario.node;
+            Applier applier = node.getStore().getApplier();
+            waitForBuild(scenario);
+            int rowCount = insertRowsUntilSomeAreDeferred(scenario, directory.resolve("deferred"));
+            byte[] payload = encodeInsertions(scenario, rowCount, 50 * rowCount);
+
+            boolean isReady = node.submit(_ -> {
+                        applier.apply(applier.getCurrentIndex(), payload);
+                        applier.writeBatch();
+                        return node.getBuilder().confirmReady();
+                    })
+                    .join();
+
+            ExpectedFailure.assertStillFails(
+                    "bug-deferred-queue-never-drains", () -> assertThat(isReady).isTrue());
         }
     }
 
