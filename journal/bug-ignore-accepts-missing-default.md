@@ -4,6 +4,6 @@
 
 **Cause.** The function shared the code of an omitted column, whose error `IGNORE` turns into a warning. MySQL gives error 1364 when it resolves the function.
 
-**Fix.** So does Quorate.
+**Fix.** So does Quorate. A model that tested the fix added an `ENUM` and a dropped default.
 
 **Test.** `RareStatementTest.refusesMissingDefaultDespiteIgnore`, which fails without the fix.

@@ -77,3 +77,12 @@ Not followed; the tester saw or read these, and wrote no script for them:
 - An invalid date literal in `BETWEEN`, `IN` or `<=>` can pass if no row is compared.
 - `INSERT ... SELECT ... WHERE d < '2020-01-03T00:00:00Z'` and `CHECK (d NOT IN ('0000-00-00', '1970-01-01'))` succeed; MySQL gives 1292.
 - The two exemptions for error 1235 sum to 5.3%, and `'converting` and `NULLIF of` are broad entries of the list of refusals.
+
+## Open leads from the tests of 6f7433a and 1fe99c1
+
+Seen, without a script of their own:
+
+- After `SET NAMES`, a prepared `SET @v = ?` or `CONCAT(?, 'é')` uses the new character set, and MySQL the earlier one.
+- `(SELECT 0x41) * 3` is 0 instead of 195. A `TIMESTAMP` literal with seven fractional digits is truncated instead of rounded.
+- `DEFAULT(c)` of an expression default is accepted; MySQL gives 3773.
+- The dump of an old table with `TIME'839:00:00'` in an expression gets 1525.

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The expected replies are those of MySQL 8.4. */
 class RareStatementTest extends EngineTestBase {
@@ -15,11 +17,32 @@ class RareStatementTest extends EngineTestBase {
                 "bug-rare-statement-differences", () -> assertThat(reply).isEqualTo("1"));
     }
 
-    @Test
-    void refusesMissingDefaultDespiteIgnore() {
-        first.executeAll("CREATE TABLE u (id INT PRIMARY KEY, n INT)", "INSERT INTO u VALUES (1, 1)");
+    @ParameterizedTest
+    @ValueSource(strings = {"INT NOT NULL", "ENUM('1') NOT NULL"})
+    void refusesMissingDefaultDespiteIgnore(String type) {
+        first.executeAll(
+                "CREATE TABLE u (id INT PRIMARY KEY, c " + type + ", n INT)", "INSERT INTO u VALUES (1, 1, 1)");
 
-        assertThat(first.execute("UPDATE IGNORE u SET n = DEFAULT(id)")).isEqualTo("error 1364");
+        assertThat(first.execute("UPDATE IGNORE u SET n = DEFAULT(c)")).isEqualTo("error 1364");
+    }
+
+    @Test
+    void keepsLiteralsThatDetermineTypes() {
+        first.executeAll(
+                "CREATE TABLE u (s CHAR(40) PRIMARY KEY)",
+                "INSERT INTO u VALUES (CONVERT_TZ('2020-01-02 03:04:05', '+00:00', '+01:00'))");
+
+        assertThat(first.execute("SELECT s FROM u")).isEqualTo("2020-01-02 04:04:05");
+        assertThat(first.execute("UPDATE u SET s = 2 * -9223372036854775808")).isEqualTo("error 1690");
+        assertThat(first.execute("INSERT INTO u VALUES (-9223372036854775808), (9223372036854775808)"))
+                .isEqualTo("ok 2");
+    }
+
+    @Test
+    void readsUnusualTimes() {
+        assertThat(first.execute("SELECT TIMEDIFF('10:11:12    ', '09:00:00') IS NULL"))
+                .isEqualTo("1");
+        assertThat(first.execute("SELECT HOUR(TIME'838:59:59.0000001')")).isEqualTo("838");
     }
 
     @Test

@@ -104,6 +104,11 @@ public final class Temporals {
         return beforeLetters == null ? null : new Prefix<>(beforeLetters, false, null);
     }
 
+    /** Returns whether {@code text}, which may also be a time, starts with a date. */
+    public static boolean startsWithDate(String text) {
+        return text.strip().indexOf('-') > 0 || (usesScanner() && TemporalScanner.hasDateBeforeTime(text));
+    }
+
     /** Returns whether a time follows the valid date that {@code text} starts with. */
     public static boolean hasTimeAfterDate(String text) {
         return usesScanner()

@@ -306,8 +306,7 @@ public final class TemporalFunctions {
     }
 
     private static Expression bindTimeDifference(FunctionCall call) {
-        Predicate<Object> hasDate =
-                text -> Conversions.decodeString(text).strip().indexOf('-') > 0;
+        Predicate<Object> hasDate = text -> Temporals.startsWithDate(Conversions.decodeString(text));
         return call.bindFunction(
                 createType(call, TypeKind.TIME),
                 arguments -> {

@@ -133,7 +133,10 @@ final class Literals {
         Duration value = Temporals.parseTime(text);
         if (value == null
                 || TemporalScanner.hasDateBeforeTime(text)
-                || (value.abs().compareTo(Temporals.MAX_TIME) > 0
+                || (Temporals.roundTime(value, ColumnType.MAX_TEMPORAL_SCALE)
+                                        .abs()
+                                        .compareTo(Temporals.MAX_TIME)
+                                > 0
                         && ConversionVersion.getCurrent().isAtLeast(ConversionVersion.V3))) {
             throw createTemporalError(TypeKind.TIME, text);
         }

@@ -56,6 +56,7 @@ public final class StatementNormalizer {
                 "TRUNCATE",
                 "UNIX_TIMESTAMP",
                 "TIMEDIFF",
+                "CONVERT_TZ",
                 "JSON_VALUE");
 
         private final String keywords;
@@ -67,6 +68,8 @@ public final class StatementNormalizer {
 
     private record Keyword(String word, Action action) {}
 
+    private static final Object MIN_INTEGER_MAGNITUDE =
+            Literals.parseExactNumber("9223372036854775808".getBytes(StandardCharsets.US_ASCII), 0, 19);
     private static final int INITIAL_MASK = 0x1F;
     private static final Keyword[][] KEYWORDS_BY_INITIAL = IntStream.rangeClosed(0, INITIAL_MASK)
             .mapToObj(StatementNormalizer::listKeywords)
@@ -161,7 +164,12 @@ public final class StatementNormalizer {
     }
 
     private Action handleToken(boolean keepOperands) {
-        if (isValue(lexer) && extractionAllowed && isExtractedInClause() && depth < keptDepth && !keepOperands) {
+        if (isValue(lexer)
+                && extractionAllowed
+                && isExtractedInClause()
+                && depth < keptDepth
+                && !keepOperands
+                && !isMinIntegerMagnitude()) {
             lexer.joinAdjacentStrings();
             pendingEnd = lexer.getStart();
             flushPendingText(lexer.getEnd());
@@ -197,6 +205,11 @@ public final class StatementNormalizer {
     /** LIMIT accepts more types as parameters than as literals, so the parser must see any literal but an integer. */
     private boolean isExtractedInClause() {
         return clause == Action.EXTRACT || (clause == Action.EXTRACT_INTEGERS && lexer.getValue() instanceof Long);
+    }
+
+    /** Only as a literal is the negation of this number a BIGINT. */
+    private boolean isMinIntegerMagnitude() {
+        return MIN_INTEGER_MAGNITUDE.equals(lexer.getValue());
     }
 
     private void closeParenthesis() {

@@ -6,7 +6,6 @@ import io.quorate.schema.ColumnDefault;
 import io.quorate.schema.ColumnType;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
-import io.quorate.schema.TypeKind;
 import io.quorate.schema.value.Binary;
 import io.quorate.schema.value.Text;
 import io.quorate.schema.value.Utf8;
@@ -41,9 +40,8 @@ record ColumnAssignment(int position, @Nullable Evaluator source) {
             int position = targets.getPosition(name, CLAUSE);
             if (call.name().equals("DEFAULT")) {
                 Column column = table.getColumn(position);
-                if (column.defaultValue() instanceof ColumnDefault.None
-                        && !column.nullable()
-                        && column.type().kind() != TypeKind.ENUM) {
+                if (column.defaultValue() instanceof ColumnDefault.Dropped
+                        || (column.defaultValue() instanceof ColumnDefault.None && !column.nullable())) {
                     throw RowEditor.createNoDefaultError(column);
                 }
                 return scope.bindColumn(position)
