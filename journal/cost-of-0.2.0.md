@@ -24,10 +24,12 @@ The host was busy during the first pair. All six were correct, and none met the 
 - A replica refuses reads and logins after 30 s of lag or silence.
 - A backup takes two passes of the consistency check instead of one.
 - Writers of a table are slowed while a build has costly expressions or a new unique key, and a numbering aborts transactions that block it for 30 s.
+- During the first pass of `group repair`, replicas serve no reads and there is no automatic failover.
+- A cut-over gives its whole grace period to a node that is catching up.
 - Dropping the last key of a table can take several times as long.
 
 The [changelog](../CHANGELOG.md) lists each new refusal, and each bug's file its own cost.
 
 ## Formats
 
-Group version 3 (1b55b21) cannot be opened by earlier releases. A node reserves 16 to 256 MiB in `tables/space-reserve`, which an earlier release does not delete after a downgrade.
+Group version 3 (1b55b21) cannot be opened by earlier releases. It includes version 3 of table definitions (622b91d) and deferred row changes (bedebd8). A node reserves 16 to 256 MiB in `tables/space-reserve`, which an earlier release does not delete after a downgrade.

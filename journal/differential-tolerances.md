@@ -83,3 +83,6 @@ The runs below 1,100,000 preceded `REFERENCE_CONTRADICTION`. The grouping of '' 
 | Stored expressions | The same | 100 seeds | 3: two errors 1364, and [a list of invalid numbers](bug-control-characters-in-values.md) |
 | Transactions | The same | 100 seeds | 1, caused by the test: it had not committed its initial rows, and a deadlock rolled them back |
 | All others | The same | 100 seeds | None |
+
+Seeds 1,200,000 to 1,200,039 did not pass on about b226c6c. They showed [one bug](bug-ignore-accepts-missing-default.md), 0.14% of `OTHER_ROW_ERROR` among stored expressions against a bound of 0.1%, and two differences
+of queries. The first, in seed 1,200,015, is MySQL's `c < -0.27e0` for a `DECIMAL` of 0, which no exemption covers. The second was not read.

@@ -111,3 +111,18 @@ Three other models, which wrote none of them, read these.
 | `AbsenceIT` | Wrong before, and as strict. It failed once because its node had never flushed a table, and so had none to delete. |
 | `DroppedKeyValuesTest` | Only its fixture changed. |
 | `RepeatedRecoveryIT` (46ebdaf9) | **Weaker.** A correct assertion became an expected failure, as [a cost of that fix](bug-abandoned-recovery-captures-routers.md). A second fix restored it. |
+
+## Changes after 445575f
+
+Models that wrote none of them read these.
+
+| Class | Result |
+|---|---|
+| `FullDiskIT` | It timed out twice at a load average of 140, because it starts a command for each megabyte. Its timeout now applies to each megabyte, with a new bound on their number: **weaker in time**, stricter in bytes. |
+| `DiskFaultIT` | The same assertions. A status may take longer than 1 s. |
+| `RepeatedRecoveryIT` | Stricter on nodes. It **no longer has a router beside two writable sole members**, because one now retires. |
+| `RetirementScenarioTest` | Its ranking cases moved to `ReportedIdentityTest`, and two changed with the design. |
+| `EquivalentStatements` | **Too wide, narrowed.** A second reviewer reproduced MySQL's contradiction for each form. For `TIME` lists with a date, either of MySQL's answers passes. |
+| `ServerPair`, `Exemption` (5b6009d) | Stricter, although error 1235 may total 5.3% instead of 5%. |
+| `EvaluationBudgetTest` | Stricter. Below group version 3 it expects a crash to discard a build with deferred rows. |
+| `TransactionDifferentialIT`, `AlterTableTest`, `syntax.sql`, `DefinitionCodecTest`, `TestSession`, `conversions.sql` | Intended, as strict. |

@@ -11,3 +11,5 @@ Each was seen on many machines or over a long time. None has been run again sinc
 | Files reached 2.52 times the table | [separate-machines.md](separate-machines.md) |
 | Memory kept rising in a soak | [soak-slowdown.md](soak-slowdown.md) |
 | With 2 GiB and peak load, a build almost stopped | [memory-budget.md](memory-budget.md) |
+
+A test of `GroupRepairIT` once lost its healthy primary during writes of 1 MiB, at a load average of 140 on 32 cores. It was not examined.
