@@ -155,13 +155,11 @@ final class CheckStep {
         boolean isUnanimous =
                 digests.values().stream().map(RangeDigest::entries).distinct().count() <= 1;
         String reference = state.getReferenceNode();
-        Set<String> decidingVoters = new TreeSet<>(voters);
+        Set<String> decidingVoters = voters;
         if (reference == null && !isUnanimous) {
             // A program may have made the same change on a majority.
             Set<String> openedNodes = externalOpenGuard.fetchOpenedNodes(digests.keySet());
-            if (!openedNodes.containsAll(voters)) {
-                decidingVoters.removeAll(openedNodes);
-            }
+            decidingVoters = RangeVerdict.selectDecidingVoters(voters, openedNodes);
         } else if (reference != null && isUnanimous && corruptNodes.contains(reference)) {
             // The chosen copy of this range is unreadable, and only one other copy exists.
             reference = null;

@@ -76,6 +76,13 @@ record RangeVerdict(Set<String> confirmedNodes, Map<Finding.Kind, List<String>> 
         return verdict;
     }
 
+    /** Returns the voters outside {@code openedNodes}, or all if fewer than two remain: a single one may be damaged. */
+    static Set<String> selectDecidingVoters(Set<String> voters, Set<String> openedNodes) {
+        Set<String> unopenedVoters = new TreeSet<>(voters);
+        unopenedVoters.removeAll(openedNodes);
+        return unopenedVoters.size() < 2 ? voters : unopenedVoters;
+    }
+
     private void addNode(Finding.Kind kind, String node) {
         inconsistentNodes.computeIfAbsent(kind, _ -> new ArrayList<>()).add(node);
     }
