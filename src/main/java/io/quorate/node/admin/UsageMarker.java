@@ -5,7 +5,6 @@ import io.quorate.cluster.admin.AccountApi;
 import io.quorate.cluster.admin.Endpoint;
 import io.quorate.cluster.admin.NodeStatus;
 import io.quorate.cluster.admin.importer.ImportApi;
-import io.quorate.cluster.admin.migration.MigrationApi;
 import io.quorate.cluster.http.HttpRoutes;
 import io.quorate.cluster.security.Credentials;
 import io.quorate.sql.SqlEngine;
@@ -44,12 +43,7 @@ public final class UsageMarker {
             }
         });
         Stream.<Endpoint<?, ?>>of(
-                        AccountApi.ADD,
-                        AccountApi.SET_PASSWORD,
-                        AccountApi.REMOVE,
-                        MigrationApi.START,
-                        ImportApi.START,
-                        ImportApi.COMPLETE)
+                        AccountApi.ADD, AccountApi.SET_PASSWORD, AccountApi.REMOVE, ImportApi.START, ImportApi.COMPLETE)
                 .forEach(endpoint -> routes.addSuccessListener(endpoint, this::recordUse));
     }
 

@@ -257,8 +257,11 @@ final class StatementExecutor {
         try (var _ = execution.lockSchema()) {
             boolean databaseExisted = hasCurrentDatabase();
             session.ddlStarted = true;
+            long schemaVersion = session.services.store.getCatalog().getSchemaVersion();
             UpdateResult result = session.services.ddl.execute(text, execution);
-            session.services.writeListener.accept(session.options.user());
+            if (session.services.store.getCatalog().getSchemaVersion() != schemaVersion) {
+                session.services.writeListener.accept(session.options.user());
+            }
             if (databaseExisted && !hasCurrentDatabase()) {
                 session.state.setDatabase(null);
             }
