@@ -38,6 +38,13 @@ class RareStatementTest extends EngineTestBase {
                 .isEqualTo("ok 2");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"DATE'2020-01-01'", "'2020-01-01'", "'10:11:12    '"})
+    void computesNoDifferenceOfDateAndDateTime(String date) {
+        assertThat(first.execute("SELECT TIMEDIFF('2020-01-01 10:00:00', " + date + ") IS NULL"))
+                .isEqualTo("1");
+    }
+
     @Test
     void readsUnusualTimes() {
         assertThat(first.execute("SELECT TIMEDIFF('10:11:12    ', '09:00:00') IS NULL"))

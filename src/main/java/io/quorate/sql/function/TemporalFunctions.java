@@ -321,6 +321,12 @@ public final class TemporalFunctions {
                         Temporals.refusePartialTime(end == null ? left : right);
                         return null;
                     }
+                    if (hasDate.test(left)
+                            && !arguments.context().usesVersion2Results()
+                            && Temporals.hasTimeAfterDate(arguments.getString(0))
+                                    != Temporals.hasTimeAfterDate(arguments.getString(1))) {
+                        return null;
+                    }
                     if (!hasDate.test(left) && !arguments.context().usesVersion2Results()) {
                         end = ResultLimits.clampTime(end, arguments.context());
                         start = ResultLimits.clampTime(start, arguments.context());
