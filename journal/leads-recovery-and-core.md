@@ -51,3 +51,4 @@ From the code only: a slow name lookup of a dead non-member may block a router's
 - Two recoveries rank statuses of different instants, so both might retire.
 - After a restore to a time before a rollout and its revert, later rollouts wait behind the revert.
 - Untested: lost unsynced writes, several routers at once, and P4's bound with slow disks.
+- Seen once: with two nodes opened by a tool, one emptied and one down, the check reported `no_majority`, and only the primary served. With four opened and the fifth damaged, none served.

@@ -190,14 +190,16 @@ deleted last row. The inserting transaction then missed the deleted row in its s
 
 ## The checks for 0.2.0
 
-Two models that wrote no fix recorded clients on a shared machine. Their checkers detected all 6 and all 14 corruptions that they seeded in a record.
+Four models that wrote no fix recorded clients on a shared machine. The checkers of the first two detected all 6 and all 14 corruptions that they seeded in a record.
 
 | Commit | Operations | Fault rounds | Result |
 |---|---|---|---|
 | 68b6752 | 1,074,463 | 62 | [Two reads got an error](bug-table-lock-fails-replica-reads.md) |
 | 46ebdaf | 379,800 | 19 | [One wrong error code](bug-replica-write-lock-error-code.md), and two [slow catch-ups](leads-recovery-and-core.md) |
+| 445575f | 307,189 | 15 kinds | The same error code |
+| 68e76fc | 288,910 | 18 | No violation |
 
-Neither found a lost write or a wrong row. They covered P1 to P5 and parts of the other promises on replication, reads, migrations, SQL and routers. They did not cover power loss, clocks,
+None found a lost write or a wrong row. They covered P1 to P5 and parts of the other promises on replication, reads, migrations, SQL and routers. They did not cover power loss, clocks,
 time and rate bounds, several routers, imports, security or upgrades.
 
 ## Not checked

@@ -14,10 +14,10 @@ import java.nio.file.Path;
 import java.util.Optional;
 
 /** Restarts a node with a preloaded library that makes its system calls on the data directory fail or stall. */
-final class DiskFaultInjector {
+public final class DiskFaultInjector {
     private static final Path COMPILER = Path.of("/usr/bin/cc");
 
-    enum Fault {
+    public enum Fault {
         FAILED_FSYNC,
         STALLED_FSYNC,
         STALLED_READ,
@@ -29,7 +29,7 @@ final class DiskFaultInjector {
 
     private final Path directory;
 
-    DiskFaultInjector(LocalProcess process, Path dataDirectory, Path directory) throws Exception {
+    public DiskFaultInjector(LocalProcess process, Path dataDirectory, Path directory) throws Exception {
         assumeTrue(Files.isExecutable(COMPILER), COMPILER + " is not installed");
         this.directory = directory;
         long pid = process.findHandle().orElseThrow().pid();
@@ -60,7 +60,7 @@ final class DiskFaultInjector {
         return library;
     }
 
-    void startFault(Fault fault) throws IOException {
+    public void startFault(Fault fault) throws IOException {
         Files.createFile(directory.resolve(fault.name()));
     }
 

@@ -4,8 +4,10 @@ import static io.quorate.cli.recovery.RecoveryFixture.GROUP;
 import static io.quorate.testing.ClusterFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorate.node.DiskFaultInjector;
 import io.quorate.platform.Directories;
 import io.quorate.testing.ClusterFixture;
+import io.quorate.testing.ExpectedFailure;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -17,6 +19,7 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A {@code group repair} from a node that is corrupt, or slow to be promoted. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
@@ -97,15 +100,7 @@ class RepairSourceIT {
     @Test
     @Order(3)
     void refusesClientsOnTheFormerPrimaryUntilTheSourceIsPromoted() throws Exception {
-        // A file in place of the directory keeps the source quarantined.
-        Path obstacle = CLUSTER.getConfig().getNode(source).dataDirectory().resolve("quarantine");
-        Directories.deleteRecursively(obstacle);
-        Files.createFile(obstacle);
-        damage.runWithoutBackgroundCheck(() -> damage.truncateIndexes(source, "items", 0, 0, 1));
-        waitUntil(
-                "the check finds the difference",
-                () -> CLUSTER.runCommand("group", "check", GROUP).exitCode() == 1);
-        table.waitForReadRefusal(CLUSTER.getConfig().getNode(source), "quarantined");
+        quarantineSource();
         String formerPrimary = CLUSTER.waitForPrimary(GROUP);
         delayApply("10m");
 
@@ -120,5 +115,39 @@ class RepairSourceIT {
         }
         waitForEndOfRepair();
         table.waitForRowsOnEveryMember(List.of());
+    }
+
+    /** Runs last, because it leaves the group without a primary. */
+    @Test
+    @Order(4)
+    void refusesAQuarantinedSourceWithAStalledDisk(@TempDir Path directory) throws Exception {
+        quarantineSource();
+        DiskFaultInjector injector = new DiskFaultInjector(
+                CLUSTER.getProcess(source), CLUSTER.getConfig().getNode(source).dataDirectory(), directory);
+        waitUntil(
+                "the source follows the primary",
+                () -> CLUSTER.readGroup(GROUP).listStatuses().stream()
+                        .anyMatch(status -> status.id().equals(source)
+                                && status.primary() != null
+                                && status.appliedIndex() == status.logIndex()));
+        injector.startFault(DiskFaultInjector.Fault.STALLED_FSYNC);
+
+        int exitCode = runRepair();
+
+        ExpectedFailure.assertStillFails(
+                "bug-repair-from-stalled-node-stops-group",
+                () -> assertThat(exitCode).isEqualTo(3));
+    }
+
+    private void quarantineSource() throws Exception {
+        // A file in place of the directory keeps the source quarantined.
+        Path obstacle = CLUSTER.getConfig().getNode(source).dataDirectory().resolve("quarantine");
+        Directories.deleteRecursively(obstacle);
+        Files.createFile(obstacle);
+        damage.runWithoutBackgroundCheck(() -> damage.truncateIndexes(source, "items", 0, 0, 1));
+        waitUntil(
+                "the check finds the difference",
+                () -> CLUSTER.runCommand("group", "check", GROUP).exitCode() == 1);
+        table.waitForReadRefusal(CLUSTER.getConfig().getNode(source), "quarantined");
     }
 }
