@@ -13,6 +13,3 @@ Each was seen on many machines or over a long time. None has been run again sinc
 | With 2 GiB and peak load, a build almost stopped | [memory-budget.md](memory-budget.md) |
 
 A test of `GroupRepairIT` once lost its healthy primary during writes of 1 MiB, at a load average of 140 on 32 cores. It was not examined.
-
-In one of 20 runs of `FullDiskIT` on a loaded machine, the primary's log ran out of space during the deletions of `refusesGrowthUntilSpaceIsFreed`. The primary stepped down, and the
-`DELETE` got error 1180. What used the reserve is unknown.
