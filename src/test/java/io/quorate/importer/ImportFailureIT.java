@@ -376,7 +376,8 @@ class ImportFailureIT {
 
         executeOn(SOURCE, "SET GLOBAL gtid_purged = '+" + gtids + "'");
 
-        assertThat(app.waitForError()).contains("gtids=" + gtids);
+        // The source itself reports them if a reader of its log is still connecting.
+        assertThat(app.waitForError()).contains(gtids);
     }
 
     @Test
