@@ -19,6 +19,9 @@ rate was not recorded; the others reached 172,371 and 259,184. All six were corr
 A later series against 46ebdaf gave 132,184, 247,345 and 280,860 rows/s for 6b45cd6, and 151,356, 265,861 and 253,596 for the fixed build. The write gaps were 133, 89 and 84 ms, against 137, 93 and 89.
 The host was busy during the first pair. All six were correct, and none met the latency limits.
 
+Against 3be91d7, the new layout came after 12.3, 13.1 and 12.0 s, and with 6b45cd6 after 11.8, 11.1 and 10.9 s: about 10% later, with 5% more processor time.
+The write gaps were 101, 136 and 91 ms, against 94, 118 and 90. All six were correct, and none met the latency limits.
+
 ## Availability
 
 - A replica refuses reads and logins after 30 s of lag or silence.

@@ -60,8 +60,8 @@ no row, such as `a < a` and `b > 99999999999`. A refusal changes nothing.
 | A seed ends when MySQL crashes; an unreadable `ENUM` result is compared as text | MySQL gives no answer to compare. Both are counted and bounded. |
 | `IF`, `CASE` and user variables may show a smaller scale than their type | So do MySQL's, and the digits are compared. |
 | The width and nullability of computed columns | Not compared; the width is a documented difference. |
-
-Not examined: descending `IN` lists in the locking tests, and U+0360 to U+036F in regular expressions.
+| The locking tests sort no `IN` list of a non-unique key in descending order | MySQL ignores part of that `ORDER BY`. Of 2,000 random queries, plain and locking, it answered 362 in another order than a sort of the rows, and Quorate none. Both updated the right rows. |
+| U+0360 to U+036F in regular expressions | [Their classes changed](regular-expressions.md) in Unicode 16, which the manual names. The reference server has 15.1. |
 
 An earlier run showed that MySQL refuses to make the first unique `NOT NULL` key invisible even if it has a prefix. Quorate now does too, except in a table that already has such a key.
 
