@@ -4,6 +4,7 @@ import io.quorate.replication.Member;
 import io.quorate.replication.Membership;
 import io.quorate.replication.NodeId;
 import io.quorate.replication.ReplicationStatus;
+import io.quorate.replication.Role;
 import io.quorate.replication.budget.DiskDecision.Participation;
 import io.quorate.replication.budget.FileSystemSpace.Threshold;
 import java.util.Comparator;
@@ -77,7 +78,9 @@ public final class DiskPolicy {
                         .getBytesAbove(Threshold.DELETIONS));
         long replicationBytes = usage.findFullest(Threshold.REPLICATION).getBytesAbove(Threshold.REPLICATION);
         boolean isDispensable = majorityBytes > Math.max(0, headroomBytes);
-        fullSinceMillis = headroomBytes < 0 ? Math.min(fullSinceMillis, nowMillis) : Long.MAX_VALUE;
+        // A suspension deposes a primary, so the peak of one compaction during deletions must not cause it.
+        boolean isFull = status.roleState().role() == Role.PRIMARY ? replicationBytes <= 0 : headroomBytes < 0;
+        fullSinceMillis = isFull ? Math.min(fullSinceMillis, nowMillis) : Long.MAX_VALUE;
         // Admission stops a primary's growth before its headroom is 0, so it must hand over above that.
         almostFullSinceMillis =
                 headroomBytes < space.getMarginBytes() ? Math.min(almostFullSinceMillis, nowMillis) : Long.MAX_VALUE;

@@ -28,6 +28,7 @@ class DiskPolicyTest {
     private long baseIndex;
     private long maxLogBytes = 10_000;
     private long nowMillis;
+    private Role role = Role.REPLICA;
     private long appliedIndex = LAST_INDEX;
     private FileSystemSpace separateLogSpace;
 
@@ -158,6 +159,18 @@ class DiskPolicyTest {
         assertThat(makeDecision(200).participation()).as("during a compaction").isEqualTo(Participation.REPLICA_ONLY);
     }
 
+    @Test
+    void suspendsAPrimaryOnlyAfterFiveSecondsBelowHalfOfTheReserve() {
+        role = Role.PRIMARY;
+        makeDecision(900);
+        nowMillis += 5000;
+        reportHeadrooms(100, 100, 100, 100);
+        assertThat(makeDecision(400).participation()).as("during a compaction").isEqualTo(Participation.NORMAL);
+
+        nowMillis += 5000;
+        assertThat(makeDecision(400).participation()).isEqualTo(Participation.SUSPENDED);
+    }
+
     private void reportStoredIndexes(long... indexes) {
         deliverReports(LongStream.of(indexes)
                 .mapToObj(index -> new StorageReport(index, AMPLE_BYTES))
@@ -185,7 +198,7 @@ class DiskPolicyTest {
                 .toList());
         ReplicationStatus status = new ReplicationStatus(
                 1,
-                new RoleState(Role.REPLICA, 1, null),
+                new RoleState(role, 1, null),
                 TrustState.VERIFIED,
                 1,
                 baseIndex,
