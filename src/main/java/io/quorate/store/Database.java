@@ -231,6 +231,11 @@ final class Database extends ReferenceCounted {
         }
     }
 
+    /** Returns the number of failed flushes, and of failed or refused compactions. */
+    long countBackgroundErrors() throws RocksDBException {
+        return rocksDb.getLongProperty("rocksdb.background-errors");
+    }
+
     /** Deletes the files that a failed flush or compaction has left. RocksDB otherwise looks for them every six hours. */
     void deleteObsoleteFiles() {
         try {

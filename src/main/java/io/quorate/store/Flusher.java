@@ -36,16 +36,24 @@ final class Flusher {
 
     private void flushUntilDurable(long sequence) {
         try {
-            long errorCount = countBackgroundErrors();
+            long errorCount = database.countBackgroundErrors();
+            boolean mayHaveFailed = false;
             boolean isStarted = false;
             for (long pollCount = 0; !isFlushed(sequence); pollCount++) {
                 if (pollCount % POLLS_PER_WRITE_CHECK == 0) {
                     // Also throws once an error outside a flush has stopped the background work.
                     writeMarker();
                 }
-                if (countBackgroundErrors() != errorCount) {
+                long previousErrorCount = errorCount;
+                errorCount = database.countBackgroundErrors();
+                if (errorCount != previousErrorCount) {
+                    // Throws after a failed flush unless RocksDB has recovered, but not after a refused compaction.
                     writeMarker();
-                    throw new StoreException("cannot flush " + database + ": writing a table file has failed");
+                    mayHaveFailed = true;
+                }
+                if (mayHaveFailed && !isFlushRunning()) {
+                    mayHaveFailed = false;
+                    isStarted = isFlushed(sequence);
                 }
                 isStarted = isStarted || database.getKeyspaces().tryStartFlush();
                 Threads.sleepUninterruptibly(POLL_INTERVAL);
@@ -66,7 +74,7 @@ final class Flusher {
         rocksDb.put(database.getOptions().getWriteOptions(), MARKER_KEY.getBytes(UTF_8), sequence);
     }
 
-    private long countBackgroundErrors() throws RocksDBException {
-        return database.getRocksDb().getLongProperty("rocksdb.background-errors");
+    private boolean isFlushRunning() throws RocksDBException {
+        return database.getRocksDb().getLongProperty("rocksdb.num-running-flushes") > 0;
     }
 }

@@ -36,6 +36,8 @@ final class RocksOptions implements AutoCloseable {
     /** A memtable filter is allocated in full even for an idle keyspace, so their number is bounded. */
     private static final int MAX_MEMTABLE_FILTER_COUNT = 128;
 
+    private static final long UNREACHABLE_FILE_BYTES = 1L << 61;
+
     private final BloomFilter bloomFilter = new BloomFilter(10);
     private final WriteOptions writeOptions =
             new WriteOptions().setDisableWAL(true).setMemtableInsertHintPerBatch(true);
@@ -164,6 +166,19 @@ final class RocksOptions implements AutoCloseable {
         long maxBytes = Math.clamp(fileSystemBytes / 48, 3 * fileBytes, 25 * fileBytes);
         keyspaceOptions.setMaxCompactionBytes(maxBytes);
         filteredKeyspaceOptions.setMaxCompactionBytes(maxBytes);
+    }
+
+    /**
+     * Refuses a compaction if its input, that of the running ones and {@link #getTrackedFileBytes} exceed {@code maxBytes}.
+     * It is set as a distance from RocksDB's maximum, at which flushes would fail too.
+     */
+    void setTotalFileLimit(long maxBytes) {
+        fileManager.setCompactionBufferSize(UNREACHABLE_FILE_BYTES - Math.clamp(maxBytes, 0, UNREACHABLE_FILE_BYTES));
+        fileManager.setMaxAllowedSpaceUsage(UNREACHABLE_FILE_BYTES);
+    }
+
+    void removeTotalFileLimit() {
+        setTotalFileLimit(UNREACHABLE_FILE_BYTES);
     }
 
     /** Returns the size of all finished table files, including outputs of running compactions and files being deleted. */

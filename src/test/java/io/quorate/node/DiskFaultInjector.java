@@ -66,6 +66,11 @@ public final class DiskFaultInjector {
 
     /** Makes the data directory behave as a file system of this size. */
     void setCapacity(long byteCount) throws IOException {
+        setCapacity(directory, byteCount);
+    }
+
+    /** Also takes effect for an injector that is created in {@code directory} later, from the start of its node. */
+    static void setCapacity(Path directory, long byteCount) throws IOException {
         try (RandomAccessFile file =
                 new RandomAccessFile(directory.resolve("CAPACITY").toFile(), "rw")) {
             file.setLength(byteCount);

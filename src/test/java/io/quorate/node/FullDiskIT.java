@@ -293,7 +293,7 @@ class FullDiskIT {
         });
     }
 
-    private static long measureUsedBytes(NodeConfig node) {
+    static long measureUsedBytes(NodeConfig node) {
         return AbsenceIT.listFiles(node.dataDirectory().toFile())
                 .mapToLong(File::length)
                 .sum();
@@ -328,11 +328,11 @@ class FullDiskIT {
         waitUntil("space for " + rowCount + " rows is free", () -> tryWrite(() -> insertRows(endId - nextId)));
     }
 
-    private interface Write {
+    interface Write {
         void run() throws SQLException;
     }
 
-    private static boolean tryWrite(Write write) throws SQLException {
+    static boolean tryWrite(Write write) throws SQLException {
         try {
             write.run();
             return true;

@@ -18,6 +18,7 @@ import io.quorate.replication.budget.DiskUsage;
 import io.quorate.replication.budget.FileSystemSpace;
 import io.quorate.replication.budget.FileSystemSpace.Threshold;
 import io.quorate.replication.budget.StorageReport;
+import io.quorate.store.CompactionLimiter;
 import io.quorate.store.GroupVersion;
 import io.quorate.store.Store;
 import io.quorate.store.TombstoneCompactor;
@@ -43,6 +44,9 @@ public final class DiskManager implements AutoCloseable {
     /** The preallocated space for flushes may take this part of a reserve. */
     private static final int FLUSH_SPACE_DIVISOR = 8;
 
+    /** Deletions may take this part of a reserve between two measurements: half of what compactions leave free. */
+    private static final int DELETION_BURST_DIVISOR = 8;
+
     /** The users of disk space besides the log and client writes.  */
     public record Consumers(DiskSpace diskSpace, SnapshotServer snapshots, SnapshotInstaller installer) {}
 
@@ -54,6 +58,7 @@ public final class DiskManager implements AutoCloseable {
     private final Consumers consumers;
     private final DiskPolicy policy;
     private final TombstoneCompactor compactor;
+    private final CompactionLimiter limiter;
     private final TableDiskProbe probe;
     private final Map<NodeId, StorageReport> receivedReports = new ConcurrentHashMap<>();
     private final List<PeriodicTask> tasks = new ArrayList<>();
@@ -66,6 +71,7 @@ public final class DiskManager implements AutoCloseable {
         this.consumers = consumers;
         policy = new DiskPolicy(driver.getReplica().getNodeId());
         compactor = new TombstoneCompactor(store);
+        limiter = new CompactionLimiter(store, meter::measureCompactionSpace);
         probe = new TableDiskProbe(store);
         driver.setDiskStallCheck(probe::isStalled);
         consumers
@@ -81,6 +87,7 @@ public final class DiskManager implements AutoCloseable {
         tasks.add(PeriodicTask.start("divide the disk", DECISION_INTERVAL, this::runPolicy));
         tasks.add(PeriodicTask.start("maintain the storage", DECISION_INTERVAL, driver::maintainStorage));
         tasks.add(PeriodicTask.start("compact deleted rows", COMPACTION_INTERVAL, this::compactDeletedRows));
+        tasks.add(PeriodicTask.start("limit the compactions", DECISION_INTERVAL, limiter::updateLimit));
         tasks.add(PeriodicTask.start("reserve space for flushes", DECISION_INTERVAL, this::reserveFlushSpace));
         tasks.add(PeriodicTask.start("probe the disk of the tables", PROBE_INTERVAL, probe::readBlock));
     }
@@ -101,6 +108,9 @@ public final class DiskManager implements AutoCloseable {
         }
         DiskDecision decision = policy.makeDecision(status, usage, nowMillis);
 
+        driver.getWriteAdmission()
+                .setDeletionBurstBytes(
+                        limiter.isStarving() ? 0 : usage.getLogSpace().reserveBytes() / DELETION_BURST_DIVISOR);
         driver.getWriteAdmission().setLimits(decision, appliedBytes);
         if (usage.getLogSpace().isBelow(Threshold.BUILD_PROGRESS)) {
             driver.deleteSpareSegments();

@@ -64,6 +64,11 @@ public final class DiskMeter {
                 .anyMatch(directory -> measureSpace(directory).isBelow(FileSystemSpace.Threshold.GROWTH));
     }
 
+    /** Returns the free space that compactions may take. The rest is for the log and for flushes. */
+    long measureCompactionSpace() {
+        return measureSpace(tablesDirectory).getBytesAbove(FileSystemSpace.Threshold.DELETIONS);
+    }
+
     private FileSystemSpace measureSpace(File directory) {
         return FileSystemSpace.of(directory.getUsableSpace(), directory.getTotalSpace(), settings.retentionBytes());
     }

@@ -37,6 +37,12 @@ public final class WriteAdmission {
     private volatile long growthLimit = Long.MAX_VALUE;
     private volatile long deletionLimit = Long.MAX_VALUE;
 
+    // Compactions take the same free space, so once burstStart is passed, deletions have the lower burstLimit.
+    private volatile long burstStart = Long.MAX_VALUE;
+    private volatile long burstLimit = Long.MAX_VALUE;
+
+    private volatile long deletionBurstBytes;
+
     private final AtomicLong replicationBytes = new AtomicLong(Long.MAX_VALUE);
 
     /** {@code estimator} returns what a write entry adds to the table files. */
@@ -65,10 +71,18 @@ public final class WriteAdmission {
         }
     }
 
+    /** Sets by how much a series of deletions may exceed the space for growth, from the next {@link #setLimits} on. */
+    public void setDeletionBurstBytes(long byteCount) {
+        deletionBurstBytes = byteCount;
+    }
+
     /** {@code measuredAtBytes} is the value that {@link #getAppliedBytes} had when the disk was measured. */
     public void setLimits(DiskDecision decision, long measuredAtBytes) {
         growthLimit = measuredAtBytes + decision.growthBytes();
         deletionLimit = measuredAtBytes + Math.max(MIN_DELETION_BYTES, decision.deletionBytes());
+        burstLimit =
+                Math.min(deletionLimit, measuredAtBytes + Math.max(0, decision.growthBytes()) + deletionBurstBytes);
+        burstStart = measuredAtBytes + MIN_DELETION_BYTES;
         replicationBytes.set(
                 decision.participation() == DiskDecision.Participation.SUSPENDED ? 0 : decision.replicationBytes());
     }
@@ -89,7 +103,8 @@ public final class WriteAdmission {
         long previousBytes;
         do {
             previousBytes = admittedBytes.get();
-            checkSpace(requiredBytes, (addsData ? growthLimit : deletionLimit) - previousBytes, addsData);
+            long limit = addsData ? growthLimit : (previousBytes > burstStart ? burstLimit : deletionLimit);
+            checkSpace(requiredBytes, limit - previousBytes, addsData);
         } while (!admittedBytes.compareAndSet(previousBytes, previousBytes + requiredBytes));
     }
 

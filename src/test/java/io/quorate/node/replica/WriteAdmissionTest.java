@@ -67,22 +67,40 @@ class WriteAdmissionTest {
         admission.reserveSpace(PAYLOAD, false);
     }
 
+    @Test
+    void limitsASeriesOfDeletionsButNotOneLargeDeletion() {
+        admission.setDeletionBurstBytes(2 * TABLE_BYTES);
+        measureDisk(-1, 12 * TABLE_BYTES);
+        admission.reserveSpace(PAYLOAD, false);
+        admission.reserveSpace(PAYLOAD, false);
+        assertRefusal(false);
+
+        admission.recordApply(0, false);
+        measureDisk(-1, 12 * TABLE_BYTES);
+        admission.setTableBytesEstimator(_ -> 3 * TABLE_BYTES);
+        admission.reserveSpace(PAYLOAD, false);
+    }
+
     private void assertRefusal(boolean addsData) {
         assertThatThrownBy(() -> admission.reserveSpace(PAYLOAD, addsData)).hasMessageContaining("Disk full");
     }
 
     private void measureDisk(long availableBytes) {
+        measureDisk(availableBytes, availableBytes);
+    }
+
+    private void measureDisk(long growthBytes, long deletionBytes) {
         admission.setLimits(
                 new DiskDecision(
-                        new StorageReport(0, availableBytes),
+                        new StorageReport(0, growthBytes),
                         0,
                         false,
                         false,
                         0,
                         0,
                         false,
-                        availableBytes,
-                        availableBytes,
+                        growthBytes,
+                        deletionBytes,
                         Long.MAX_VALUE,
                         DiskDecision.Participation.NORMAL),
                 admission.getAppliedBytes());
