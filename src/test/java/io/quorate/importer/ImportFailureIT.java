@@ -8,6 +8,7 @@ import static io.quorate.testing.SqlAssertions.queryLong;
 import static io.quorate.testing.SqlAssertions.queryString;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -15,6 +16,8 @@ import io.quorate.cluster.Address;
 import io.quorate.cluster.admin.importer.SourceOptions;
 import io.quorate.importer.source.BinlogDecoder;
 import io.quorate.importer.source.BinlogStream;
+import io.quorate.importer.source.ImportException;
+import io.quorate.importer.source.SourceConnection;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlQuoting;
 import io.quorate.testing.ClusterFixture;
@@ -27,6 +30,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -357,16 +361,47 @@ class ImportFailureIT {
         pointAtServerWithoutTransactions();
         try (Connection source = SOURCE.openConnection()) {
             executeSql(source, "DELETE FROM app.items", "FLUSH LOCAL BINARY LOGS");
-            ClusterFixture.waitUntil("the binary log is purged", () -> {
-                executeSql(
-                        source,
-                        "PURGE BINARY LOGS TO '"
-                                + queryColumn(source, "SHOW BINARY LOGS").getLast() + "'");
-                return queryLong(source, "SELECT GTID_SUBSET(@@gtid_executed, @@gtid_purged)") == 1;
-            });
+            purgeBinaryLogs(source);
         }
         app.startImport(SOURCE);
         assertThat(app.waitForError()).contains("purged binary logs");
+    }
+
+    private static void purgeBinaryLogs(Connection source) {
+        ClusterFixture.waitUntil("the binary log is purged", () -> {
+            executeSql(
+                    source,
+                    "PURGE BINARY LOGS TO '"
+                            + queryColumn(source, "SHOW BINARY LOGS").getLast() + "'");
+            return queryLong(source, "SELECT GTID_SUBSET(@@gtid_executed, @@gtid_purged)") == 1;
+        });
+    }
+
+    /** The test takes the samples itself, because the commit and the purge must lie between two of them. */
+    @Test
+    void waitsForPurgedTransactionWhileApplyLags() throws Exception {
+        SourceOptions options = new SourceOptions(
+                Address.ofLoopback(SOURCE.getPort()),
+                "importer",
+                TestImport.PASSWORD,
+                Files.readString(SOURCE.getAuthorityFile()),
+                false);
+        try (SourceConnection connection = new SourceConnection(options, ImportRun.RESPONSE_TIMEOUT);
+                Connection source = SOURCE.openConnection()) {
+            BinlogPosition position = new BinlogPosition(
+                    new ImportProgress.Position(connection.readExecutedGtids().toString(), Map.of()));
+            UnloggedGtidMonitor laggingMonitor = new UnloggedGtidMonitor(connection, position);
+            UnloggedGtidMonitor idleMonitor = new UnloggedGtidMonitor(connection, position);
+            executeSql(source, "DELETE FROM app.items", "FLUSH LOCAL BINARY LOGS");
+            purgeBinaryLogs(source);
+            laggingMonitor.checkSource(false);
+            idleMonitor.checkSource(true);
+
+            Thread.sleep(Duration.ofSeconds(11));
+
+            assertThatCode(() -> laggingMonitor.checkSource(false)).doesNotThrowAnyException();
+            assertThatThrownBy(() -> idleMonitor.checkSource(true)).isInstanceOf(ImportException.class);
+        }
     }
 
     @Test
