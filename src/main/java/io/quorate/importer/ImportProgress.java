@@ -1,5 +1,6 @@
 package io.quorate.importer;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.quorate.cluster.admin.importer.ImportStatus.State;
 import io.quorate.importer.source.SourceSchema;
 import java.util.Collection;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param state never {@link State#FAILED}, so that a failed import can resume
  * @param snapshots the GTID set at which each table without a key was copied
+ * @param serverUuid the {@code server_uuid} of the source in the last run; absent before group version 3
  */
 record ImportProgress(
         State state,
@@ -22,7 +24,8 @@ record ImportProgress(
         Position position,
         Scan copy,
         Map<String, String> snapshots,
-        Verification verification) {
+        Verification verification,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String serverUuid) {
     /** The applied transactions, and the number of applied changes of each large one that is unfinished. */
     record Position(String gtids, Map<String, Long> partialChangeCounts) {}
 
@@ -41,7 +44,8 @@ record ImportProgress(
                 new Position(gtids, Map.of()),
                 Scan.START,
                 Map.of(),
-                new Verification(Scan.START, gtids, List.of()));
+                new Verification(Scan.START, gtids, List.of()),
+                null);
     }
 
     /** Returns whether changed rows are compared with the source. */
@@ -71,25 +75,25 @@ record ImportProgress(
     ImportProgress withScan(Scan scan) {
         return checksChanges()
                 ? withVerification(new Verification(scan, verification.gtids, verification.changedKeylessTables))
-                : new ImportProgress(state, error, position, scan, snapshots, verification);
+                : new ImportProgress(state, error, position, scan, snapshots, verification, serverUuid);
     }
 
     ImportProgress withState(State newState) {
-        return new ImportProgress(newState, error, position, copy, snapshots, verification);
+        return new ImportProgress(newState, error, position, copy, snapshots, verification, serverUuid);
     }
 
     ImportProgress withError(@Nullable String newError) {
-        return new ImportProgress(state, newError, position, copy, snapshots, verification);
+        return new ImportProgress(state, newError, position, copy, snapshots, verification, serverUuid);
     }
 
     ImportProgress withPosition(Position newPosition) {
-        return new ImportProgress(state, error, newPosition, copy, snapshots, verification);
+        return new ImportProgress(state, error, newPosition, copy, snapshots, verification, serverUuid);
     }
 
     ImportProgress withSnapshot(String table, String gtids) {
         Map<String, String> newSnapshots = new TreeMap<>(snapshots);
         newSnapshots.put(table, gtids);
-        return new ImportProgress(state, error, position, copy, newSnapshots, verification);
+        return new ImportProgress(state, error, position, copy, newSnapshots, verification, serverUuid);
     }
 
     ImportProgress withCheckedChanges(String gtids, Collection<String> keylessTables) {
@@ -102,7 +106,14 @@ record ImportProgress(
         return withState(State.VERIFYING).withVerification(new Verification(Scan.START, position.gtids, List.of()));
     }
 
+    /** Restarts the verification if it compared another server, whose rows can differ at the same GTIDs. */
+    ImportProgress withServer(String newServerUuid) {
+        ImportProgress changed =
+                new ImportProgress(state, error, position, copy, snapshots, verification, newServerUuid);
+        return checksChanges() && !newServerUuid.equals(serverUuid) ? changed.startVerification() : changed;
+    }
+
     private ImportProgress withVerification(Verification newVerification) {
-        return new ImportProgress(state, error, position, copy, snapshots, newVerification);
+        return new ImportProgress(state, error, position, copy, snapshots, newVerification, serverUuid);
     }
 }

@@ -5,8 +5,10 @@ import io.quorate.cluster.OperationException;
 import io.quorate.cluster.admin.importer.ImportStatus.State;
 import io.quorate.cluster.admin.importer.SourceOptions;
 import io.quorate.importer.source.SourceConnection;
+import io.quorate.importer.source.SourceConnector;
 import io.quorate.importer.source.SourceInspector;
 import io.quorate.importer.source.SourceTable;
+import io.quorate.store.GroupVersion;
 import io.quorate.store.Store;
 import java.time.Duration;
 import java.util.List;
@@ -44,13 +46,15 @@ final class ImportRun {
         this.store = host.store();
         this.epoch = epoch;
         writer = new TargetWriter(host, epoch, stored, scope);
+        SourceConnector connector = new SourceConnector(source);
         context = new RunContext(
                 source,
+                connector,
                 stored.schema(),
                 stored.schema().parseTables(),
                 scope,
                 writer,
-                new SourceWorkers(scope, source),
+                new SourceWorkers(scope, connector),
                 new ScanPacer(scope, lag, maxRowsPerSecond));
         indexBuilder = new IndexBuilder(host, epoch, context);
         keylessTables = new KeylessTables(context);
@@ -63,6 +67,7 @@ final class ImportRun {
     private void advanceStates() {
         SourceConnection connection = openConnection();
         checkSource(connection);
+        recordServer();
         isConnected = true;
         scope.startLoop("commit", COMMIT_INTERVAL, () -> writer.runAtomically(writer::submitEntry));
         keylessTables.copyTables();
@@ -94,7 +99,7 @@ final class ImportRun {
     }
 
     private SourceConnection openConnection() {
-        SourceConnection connection = new SourceConnection(context.source(), RESPONSE_TIMEOUT);
+        SourceConnection connection = context.connector().openConnection(RESPONSE_TIMEOUT);
         scope.addCleanup(connection::close);
         return connection;
     }
@@ -112,6 +117,15 @@ final class ImportRun {
                         ? progress.verification().gtids()
                         : progress.position().gtids());
         inspector.readUnchangedTables(context.tables());
+    }
+
+    /** A completion reads the applied state, so a restarted verification must be applied before this run is active. */
+    private void recordServer() {
+        if (store.getGroupVersion().isAtLeast(GroupVersion.V3)) {
+            writer.updateProgress(
+                    progress -> progress.withServer(context.connector().getServerUuid()));
+            writer.waitUntilApplied();
+        }
     }
 
     /** Starts timing the current state, and returns whether that is {@code state}. */
@@ -138,7 +152,7 @@ final class ImportRun {
 
     /** Completes an import that follows its source. A failure other than a refusal ends the run instead of being thrown. */
     void completeImport() {
-        try (SourceConnection connection = new SourceConnection(context.source(), RESPONSE_TIMEOUT)) {
+        try (SourceConnection connection = context.connector().openConnection(RESPONSE_TIMEOUT)) {
             SourceInspector inspector = inspectReadOnlySource(connection);
             inspector.checkServer();
             GtidSet finalGtids = connection.readVisibleGtids();

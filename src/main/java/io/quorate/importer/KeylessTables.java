@@ -50,7 +50,7 @@ final class KeylessTables {
         writer.truncateTable(table);
         connection.requireTransactions(writer.getPosition().formatStartedGtids());
         String gtids;
-        try (SourceConnection lockHolder = new SourceConnection(context.source(), ImportRun.RESPONSE_TIMEOUT)) {
+        try (SourceConnection lockHolder = context.connector().openConnection(ImportRun.RESPONSE_TIMEOUT)) {
             lockHolder.lockTable(table);
             connection.beginSnapshot();
             // A writer keeps its table lock until its GTID is executed. One that owns a GTID may be waiting for this

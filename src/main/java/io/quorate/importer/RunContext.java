@@ -3,6 +3,7 @@ package io.quorate.importer;
 import com.github.shyiko.mysql.binlog.GtidSet;
 import io.quorate.cluster.admin.importer.SourceOptions;
 import io.quorate.importer.source.SourceConnection;
+import io.quorate.importer.source.SourceConnector;
 import io.quorate.importer.source.SourceSchema;
 import io.quorate.importer.source.SourceTable;
 import java.util.List;
@@ -10,6 +11,7 @@ import java.util.List;
 /** What the components of one run of an import share. */
 record RunContext(
         SourceOptions source,
+        SourceConnector connector,
         SourceSchema schema,
         List<SourceTable> tables,
         RunScope scope,

@@ -1,7 +1,7 @@
 package io.quorate.importer;
 
-import io.quorate.cluster.admin.importer.SourceOptions;
 import io.quorate.importer.source.SourceConnection;
+import io.quorate.importer.source.SourceConnector;
 import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
@@ -20,13 +20,13 @@ final class SourceWorkers {
     private static final Duration RESPONSE_TIMEOUT = Duration.ofMinutes(30);
 
     private final RunScope scope;
-    private final SourceOptions source;
+    private final SourceConnector connector;
     private final Queue<SourceConnection> idleConnections = new ConcurrentLinkedQueue<>();
     private final ExecutorService executor;
 
-    SourceWorkers(RunScope scope, SourceOptions source) {
+    SourceWorkers(RunScope scope, SourceConnector connector) {
         this.scope = scope;
-        this.source = source;
+        this.connector = connector;
         executor = scope.createThreadPool("worker", WORKER_COUNT);
     }
 
@@ -56,7 +56,7 @@ final class SourceWorkers {
         scope.checkRunning();
         SourceConnection connection = idleConnections.poll();
         if (connection == null) {
-            connection = new SourceConnection(source, RESPONSE_TIMEOUT);
+            connection = connector.openConnection(RESPONSE_TIMEOUT);
             scope.addCleanup(connection::close);
         }
         long rowCount = task.applyAsLong(connection);

@@ -44,11 +44,12 @@ record TestImport(ClusterFixture cluster, String database) {
     }
 
     static String formatOptions(MysqlServer source) {
+        return formatOptions(source.getPort(), source.getAuthorityFile());
+    }
+
+    static String formatOptions(int port, Path authorityFile) {
         return "[client]\nhost=127.0.0.1\nport=%d\nuser=importer\npassword=\"%s\"\nssl-ca=%s\n"
-                .formatted(
-                        source.getPort(),
-                        PASSWORD.replace("\\", "\\\\").replace("\"", "\\\""),
-                        source.getAuthorityFile());
+                .formatted(port, PASSWORD.replace("\\", "\\\\").replace("\"", "\\\""), authorityFile);
     }
 
     CommandResult startImport(String options, String... arguments) throws IOException {

@@ -87,6 +87,10 @@ public final class SourceConnection implements AutoCloseable {
         }
     }
 
+    String readServerUuid() {
+        return queryValue("SELECT @@GLOBAL.server_uuid");
+    }
+
     public GtidSet readExecutedGtids() {
         return new GtidSet(queryValue("SELECT @@GLOBAL.gtid_executed"));
     }

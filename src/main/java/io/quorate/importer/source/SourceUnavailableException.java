@@ -10,4 +10,8 @@ public final class SourceUnavailableException extends RuntimeException {
     SourceUnavailableException(SourceOptions source, Throwable cause) {
         super("cannot read from the source " + source + ": " + OperationException.describeCause(cause), cause);
     }
+
+    SourceUnavailableException(String message) {
+        super(message);
+    }
 }
