@@ -18,6 +18,9 @@ public final class DiskMeter {
     /** By default, the log that absent members need may take this part of its file system. */
     private static final int DEFAULT_RETENTION_DIVISOR = 4;
 
+    /** Temporary files leave this part of a reserve free. It is below every threshold, so reads work on a full disk. */
+    private static final int TEMPORARY_MARGIN_DIVISOR = 8;
+
     private final File tablesDirectory;
     private final File logDirectory;
     private final boolean isLogSeparate;
@@ -67,6 +70,16 @@ public final class DiskMeter {
     /** Returns the free space that compactions may take. The rest is for the log and for flushes. */
     long measureCompactionSpace() {
         return measureSpace(tablesDirectory).getBytesAbove(FileSystemSpace.Threshold.DELETIONS);
+    }
+
+    /** Returns the space for files in the temporary directory, whose file system may also hold a log. */
+    public static long measureTemporarySpace() {
+        File directory = new File(System.getProperty("java.io.tmpdir"));
+        long totalBytes = directory.getTotalSpace();
+        FileSystemSpace space =
+                FileSystemSpace.of(directory.getUsableSpace(), totalBytes, LogSettings.SMALL.retentionBytes());
+        // A file system without a size limit reports 0.
+        return totalBytes == 0 ? Long.MAX_VALUE : space.freeBytes() - space.reserveBytes() / TEMPORARY_MARGIN_DIVISOR;
     }
 
     private FileSystemSpace measureSpace(File directory) {

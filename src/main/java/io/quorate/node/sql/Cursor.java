@@ -2,6 +2,7 @@ package io.quorate.node.sql;
 
 import io.quorate.mysql.PacketWriter;
 import io.quorate.mysql.server.MemoryPool;
+import io.quorate.node.disk.DiskMeter;
 import io.quorate.schema.ByteWriter;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
@@ -16,6 +17,7 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.StandardOpenOption;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +35,7 @@ final class Cursor implements AutoCloseable {
     private static final int ROW_COPY_COUNT = 3;
 
     private final MemoryPool memory;
+    private final LongSupplier availableFileBytes;
     private final ByteWriter buffer = new ByteWriter();
     private @Nullable FileChannel file;
     private @Nullable DataInputStream input;
@@ -41,6 +44,12 @@ final class Cursor implements AutoCloseable {
 
     /** Reserves memory until {@link #close}, or throws error 1041. */
     Cursor(MemoryPool memory) {
+        this(memory, DiskMeter::measureTemporarySpace);
+    }
+
+    /** {@code availableFileBytes} measures by how much the temporary file may grow. */
+    Cursor(MemoryPool memory, LongSupplier availableFileBytes) {
+        this.availableFileBytes = availableFileBytes;
         memory.reserveMemory(RESERVED_BYTES);
         this.memory = memory;
     }
@@ -127,6 +136,11 @@ final class Cursor implements AutoCloseable {
                     ErrorCode.OUT_OF_RESOURCES,
                     "The cursor's result exceeds limit=%d bytes; stream the result without a cursor"
                             .formatted(MAX_FILE_BYTES));
+        }
+        if (buffer.length() + payload.length > availableFileBytes.getAsLong()) {
+            throw new SqlException(
+                    ErrorCode.DISK_FULL,
+                    "Disk full: the temporary directory has no space for the cursor's result; close other cursors, or stream the result without a cursor");
         }
         OutputStream output = Channels.newOutputStream(file);
         output.write(buffer.array(), 0, buffer.length());

@@ -33,6 +33,14 @@ class CursorTest {
     }
 
     @Test
+    void refusesARowThatExceedsTheAvailableDiskSpace() {
+        try (Cursor cursor = new Cursor(memoryOfOneCursor, () -> 100_000)) {
+            cursor.addRow(new byte[90_000]);
+            assertFailsWith(ErrorCode.DISK_FULL, () -> cursor.addRow(new byte[110_000]));
+        }
+    }
+
+    @Test
     void reservesSharedMemoryUntilClosed() {
         new Cursor(memoryOfOneCursor).close();
         try (Cursor _ = new Cursor(memoryOfOneCursor)) {
