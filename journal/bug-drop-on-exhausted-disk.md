@@ -32,7 +32,7 @@ A second model looked for a way to free the files without a durable write, and b
 | Open without `paranoid_checks` | It also accepts the lost files of other tables. The log before the `DROP` would be replayed on a table without its rows. |
 | Write the flush and the manifest into preallocated files | RocksDB truncates each file that it creates, and its Java API has no file system hook. |
 
-The `DROP` is not lost, and its space would not be usable before that program stops, so none of these risks buys a write.
+The `DROP` is not lost, and its space would not be usable before that program stops, so none of these risks buys a write. A third model reviewed these options and found no other.
 
 **Tests.** `ExhaustedDiskIT.dropFreesSpaceAfterAnotherProgramHasFilledTheDisk` failed without the release of the file.
 `dropFreesSpaceOnADiskWithoutAFreeByte` shows the open case, and is expected to fail. Each test now has its own cluster.

@@ -34,5 +34,5 @@ Not tried, because they cost only time or availability:
 - A first coordinator that cannot reach the nodes keeps the second from balancing primaries.
 - A `RELEASE_LOCK` whose response is lost gets 1180 if another session has taken the lock since.
 - A statement that waits for a worker slot notices `KILL` only when it has one.
-- An account can hold 64 MiB of request memory with one byte a minute, and fill the temporary directory with cursors of many connections.
+- An account can hold 64 MiB of request memory with one byte a minute. Its cursors [no longer fill the temporary directory](bug-cursors-take-log-space.md).
 - Many unnamed keys, or a deeply nested `IN` of mixed types, take long to plan or evaluate.

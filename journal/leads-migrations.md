@@ -31,4 +31,4 @@ Not tried, from a model that tested [deferred changes](bug-batch-update-rolls-ba
 - Below group version 3, a restart during a deferral discards the build, as `EvaluationBudgetTest` asserts.
 - A cut-over with slow commits, and a failed primary whose blocked replicas are all drained.
 - A lagging replica whose build of an ended migration is paused or blocked by conflicts may still get every grace period.
-- Commit 2682ab13 (Flush the tables after 10 s of apply time): the replay time, and its flush on a full disk.
+- Commit 2682ab13 (Flush the tables after 10 s of apply time): the replay time. By reading, its flush adds no risk on a full disk: such a node already flushes every 2 s through the same path, and a failure is only logged.
