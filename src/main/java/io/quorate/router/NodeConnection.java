@@ -26,6 +26,7 @@ import io.quorate.mysql.relay.RelayMessage;
 import io.quorate.mysql.server.ConnectionInitializer;
 import java.io.EOFException;
 import java.nio.channels.ClosedChannelException;
+import java.time.Duration;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,9 @@ import org.jspecify.annotations.Nullable;
 final class NodeConnection extends SimpleChannelInboundHandler<ByteBuf> implements Multiplexer.Listener {
     private static final int CONNECT_TIMEOUT_MILLIS = 1_000;
     private static final int MAX_LOGIN_PACKET_BYTES = 16 << 10;
+
+    /** Shorter than {@link RouterSession#HOLD_TIMEOUT}, so that a new connection exists before requests are refused. */
+    private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(10);
 
     private enum ExpectedPacket {
         GREETING,
@@ -121,7 +125,6 @@ final class NodeConnection extends SimpleChannelInboundHandler<ByteBuf> implemen
                 .group(eventLoop)
                 .channel(NettyTransport.getSocketChannelClass())
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
-                .option(ChannelOption.SO_KEEPALIVE, true)
                 .option(ChannelOption.RECVBUF_ALLOCATOR, ConnectionInitializer.createReceiveBufferAllocator())
                 .handler(this)
                 .connect(route.address());
@@ -129,6 +132,8 @@ final class NodeConnection extends SimpleChannelInboundHandler<ByteBuf> implemen
         connected.addListener(result -> {
             if (!result.isSuccess()) {
                 eventLoop.execute(() -> closeConnection(result.cause()));
+            } else if (connected.channel().isOpen()) {
+                NettyTransport.setSilenceTimeout(connected.channel(), SILENCE_TIMEOUT);
             }
         });
     }

@@ -26,8 +26,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
@@ -43,6 +45,7 @@ final class ResettingProxy implements AutoCloseable {
 
     private final Map<String, NodeConfig> proxiedNodes = new TreeMap<>();
     private final List<ServerSocket> listeners = new ArrayList<>();
+    private final Set<Socket> openSockets = ConcurrentHashMap.newKeySet();
 
     private final AtomicInteger resetCount = new AtomicInteger();
     private volatile Predicate<RelayMessage> resetCondition = _ -> false;
@@ -78,6 +81,13 @@ final class ResettingProxy implements AutoCloseable {
         resetCondition = condition;
     }
 
+    /** Silences the established connections, as a firewall does that has forgotten them. New connections work. */
+    void dropEstablishedConnections() throws Throwable {
+        for (Socket socket : List.copyOf(openSockets)) {
+            SocketFilter.dropIncomingPackets(socket);
+        }
+    }
+
     int getResetCount() {
         return resetCount.get();
     }
@@ -103,6 +113,7 @@ final class ResettingProxy implements AutoCloseable {
 
     /** Relays the greeting and the TLS request, and then terminates TLS with the node's own certificate. */
     private void relayConnection(Socket router, Socket node, SSLSocketFactory tls) {
+        openSockets.addAll(List.of(router, node));
         try (router;
                 node) {
             relayLoginPacket(new DataInputStream(node.getInputStream()), router);
@@ -121,6 +132,8 @@ final class ResettingProxy implements AutoCloseable {
                     .join();
         } catch (IOException e) {
             // One side has closed its connection during the login.
+        } finally {
+            openSockets.removeAll(Set.of(router, node));
         }
     }
 

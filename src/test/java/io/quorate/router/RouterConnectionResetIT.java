@@ -162,6 +162,22 @@ class RouterConnectionResetIT {
     }
 
     @Test
+    void replacesSilentConnectionAndReleasesLocksOfItsClosedSession() throws Throwable {
+        try (Connection writer = connectThroughProxy();
+                Connection lockHolder = connectThroughProxy()) {
+            executeSql(writer, "SET innodb_lock_wait_timeout = 100");
+            executeSql(lockHolder, "SELECT GET_LOCK('silent', 60)", "BEGIN", "UPDATE counters SET value = 100");
+            proxy.dropEstablishedConnections();
+            lockHolder.abort(Runnable::run);
+
+            executeSql(writer, "UPDATE counters SET value = value + 1");
+
+            assertThat(queryLong(writer, "SELECT SUM(value) FROM counters")).isEqualTo(10);
+            assertThat(queryLong(writer, "SELECT GET_LOCK('silent', 60)")).isEqualTo(1);
+        }
+    }
+
+    @Test
     void numbersUnknownOutcomeOfLaterStatementAfterEarlierResponse() throws IOException {
         try (SocketClient client = new SocketClient(
                 CLUSTER.getSpareGroup().nodes().getFirst().sqlAddress().port(),

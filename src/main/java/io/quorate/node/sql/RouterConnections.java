@@ -2,6 +2,7 @@ package io.quorate.node.sql;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
+import io.quorate.cluster.NettyTransport;
 import io.quorate.cluster.security.AdminTokens;
 import io.quorate.mysql.auth.Login;
 import io.quorate.mysql.auth.PasswordProof;
@@ -9,6 +10,7 @@ import io.quorate.mysql.multiplex.Multiplexer;
 import io.quorate.mysql.server.ClientConnection;
 import io.quorate.mysql.server.Handshake;
 import io.quorate.mysql.server.LoginHandler;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -17,6 +19,9 @@ import java.util.concurrent.ConcurrentHashMap;
  * Authenticates the connections of routers, and serves each of their streams with a {@link RouterStream}. Thread-safe.
  */
 final class RouterConnections implements LoginHandler {
+    /** Releases the locks of a router that is gone, after that router would have given up its connection. */
+    private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(30);
+
     private final ListenerContext context;
     private final NodeStatePublisher publisher;
     private final String nodeId;
@@ -37,6 +42,7 @@ final class RouterConnections implements LoginHandler {
             throw context.denyLogin(login);
         }
         Channel channel = handshake.getConnection().getChannel();
+        NettyTransport.setSilenceTimeout(channel, SILENCE_TIMEOUT);
         channels.add(channel);
         channel.closeFuture().addListener(_ -> channels.remove(channel));
         Multiplexer multiplexer = new Multiplexer(
