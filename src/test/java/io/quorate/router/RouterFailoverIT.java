@@ -9,22 +9,29 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.mysql.cj.jdbc.JdbcConnection;
+import io.quorate.node.DiskFaultInjector;
 import io.quorate.router.RouterClient.Promotion;
 import io.quorate.testing.ClusterFixture;
 import io.quorate.workload.group.GroupAdmin;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -108,6 +115,48 @@ class RouterFailoverIT {
             router.replacePrimary(Promotion.SWITCHOVER);
             ClusterFixture.waitUntil("the direct connection is closed", () -> !direct.isValid(0));
             assertThat(queryLong(routed, READ_COUNTER)).isZero();
+        }
+    }
+
+    /** The read never ends where it starts, as one that waits for a disk, and ends at once when it is repeated. */
+    @Test
+    void repeatsReadOfReplicaWhoseDiskHangs(@TempDir Path faultDirectory) throws Exception {
+        String faultyNode = CLUSTER.listReplicas(GROUP).getFirst();
+        Path tablesDirectory =
+                CLUSTER.getConfig().getNode(faultyNode).dataDirectory().resolve("tables");
+        var injector = new DiskFaultInjector(CLUSTER.getProcess(faultyNode), tablesDirectory, faultDirectory);
+        CLUSTER.waitUntilHealthy(GROUP);
+        String query = "SELECT value + SLEEP(600 * (1 - value)) FROM counters WHERE id = 1";
+        List<Connection> readers = new ArrayList<>();
+        Map<Long, Future<Long>> resultsByConnectionId = new HashMap<>();
+        AtomicLong connectionId = new AtomicLong();
+        try (Connection direct = CLUSTER.connectToNode(faultyNode)) {
+            ClusterFixture.waitUntil(faultyNode + " runs a read", () -> {
+                Connection reader = router.connectForReads();
+                readers.add(reader);
+                long id = queryLong(reader, "SELECT CONNECTION_ID()");
+                String findSession = "SELECT COALESCE(MAX(ID), 0) FROM information_schema.PROCESSLIST WHERE ";
+                if (queryLong(direct, findSession + "ID = " + id) == id) {
+                    resultsByConnectionId.put(id, executor.submit(() -> queryLong(reader, query)));
+                } else {
+                    reader.close();
+                }
+                connectionId.set(queryLong(direct, findSession + "TIME > 0 AND INFO LIKE '%SLEEP%'"));
+                return connectionId.get() != 0;
+            });
+            CLUSTER.executeSql(GROUP, "UPDATE shop.counters SET value = 1");
+
+            injector.startFault(DiskFaultInjector.Fault.STALLED_READ);
+
+            assertThat(resultsByConnectionId.get(connectionId.get()))
+                    .succeedsWithin(ClusterFixture.TIMEOUT)
+                    .isEqualTo(1L);
+        } finally {
+            for (Connection reader : readers) {
+                reader.abort(Runnable::run);
+            }
+            CLUSTER.getProcess(faultyNode).kill();
+            CLUSTER.startProcess(faultyNode);
         }
     }
 

@@ -26,6 +26,9 @@ public interface Replica {
     /** Returns whether this process has caught up after its start or an absence, and has not learned that it is no longer a member. */
     boolean isServingReads();
 
+    /** Returns whether the disk of the tables has stopped answering reads. */
+    boolean isDiskStalled();
+
     long getCommitIndex();
 
     /** An entry counts as applied here and in {@link #getApplyLag} once reads can see it. */

@@ -69,6 +69,11 @@ final class ReplicaHandle implements Replica, FaultInjection {
     }
 
     @Override
+    public boolean isDiskStalled() {
+        return state.isDiskStalled();
+    }
+
+    @Override
     public long getCommitIndex() {
         return feeder.getCommitIndex();
     }

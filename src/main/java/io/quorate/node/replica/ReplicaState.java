@@ -7,6 +7,7 @@ import io.quorate.replication.RoleState;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,7 @@ final class ReplicaState {
     private volatile @Nullable String exclusionReason;
     private volatile @Nullable String suspensionReason;
     private volatile Supplier<@Nullable String> suspensionCheck = () -> null;
+    private volatile BooleanSupplier diskStallCheck = () -> false;
 
     ReplicaState(NodeId nodeId, long epoch) {
         this.nodeId = nodeId;
@@ -60,6 +62,14 @@ final class ReplicaState {
     /** Reads are refused as soon as {@code check} returns a reason, before the replication thread publishes it. */
     void setSuspensionCheck(Supplier<@Nullable String> check) {
         suspensionCheck = check;
+    }
+
+    boolean isDiskStalled() {
+        return diskStallCheck.getAsBoolean();
+    }
+
+    void setDiskStallCheck(BooleanSupplier check) {
+        diskStallCheck = check;
     }
 
     void addListener(Runnable listener) {

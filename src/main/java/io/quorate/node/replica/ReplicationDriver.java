@@ -83,7 +83,6 @@ public final class ReplicationDriver implements AutoCloseable {
     private BooleanSupplier areWorkersSaturated = () -> false;
     private BooleanSupplier hasTableHolds = () -> false;
     private volatile BooleanSupplier isWarmingUp = () -> false;
-    private volatile BooleanSupplier isDiskStalled = () -> false;
     private volatile Participation participation = Participation.NORMAL;
     /** While false, the apply thread does not wake this one, and the next poll reads the applied index. */
     private volatile boolean awaitingApply;
@@ -144,9 +143,9 @@ public final class ReplicationDriver implements AutoCloseable {
         isWarmingUp = check;
     }
 
-    /** While {@code check} holds, the node cannot be primary. */
+    /** While {@code check} holds, the node cannot be primary, and routers send it no reads. */
     public void setDiskStallCheck(BooleanSupplier check) {
-        isDiskStalled = check;
+        state.setDiskStallCheck(check);
     }
 
     public Replica getReplica() {
@@ -291,7 +290,7 @@ public final class ReplicationDriver implements AutoCloseable {
 
     private Readiness findReadinessWithoutSuspension() {
         if (log.isDiskFull()
-                || isDiskStalled.getAsBoolean()
+                || state.isDiskStalled()
                 || store.hasStagedWrites()
                 || store.isApplyStopped()
                 || participation == Participation.SUSPENDED) {

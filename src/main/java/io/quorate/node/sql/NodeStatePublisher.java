@@ -10,14 +10,19 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 
 /** Sends this node's state to the routers that watch it. Thread-safe. */
 final class NodeStatePublisher {
     private final Set<ClientConnection> watchers = ConcurrentHashMap.newKeySet();
     private final SqlListener.Backend backend;
+    private final Runnable diskStallHandler;
+    private final AtomicBoolean diskStallHandled = new AtomicBoolean();
 
-    NodeStatePublisher(SqlListener.Backend backend) {
+    /** {@code diskStallHandler} runs once each time this node becomes a replica with a stalled disk. */
+    NodeStatePublisher(SqlListener.Backend backend, Runnable diskStallHandler) {
+        this.diskStallHandler = diskStallHandler;
         this.backend = backend;
     }
 
@@ -42,11 +47,18 @@ final class NodeStatePublisher {
             return;
         }
         Replica replica = backend.replica();
+        long writableEpoch = backend.commits().getWritableEpoch();
+        boolean isStalledReplica = writableEpoch == 0 && replica.isDiskStalled();
+        if (!diskStallHandled.getAndSet(isStalledReplica) && isStalledReplica) {
+            diskStallHandler.run();
+        }
         Map<String, String> members = replica.getMembership().members().stream()
                 .collect(Collectors.toMap(member -> member.id().name(), Member::descriptor));
         var _ = watcher.sendPackets(RelayCodec.encodeMessage(new RelayMessage.NodeState(
-                backend.commits().getWritableEpoch(),
-                replica.isServingReads() && !backend.drainMarker().isDrained(),
+                writableEpoch,
+                replica.isServingReads()
+                        && !isStalledReplica
+                        && !backend.drainMarker().isDrained(),
                 backend.store().getServedIndex(),
                 replica.getApplyLag().toMillis(),
                 members)));

@@ -66,7 +66,8 @@ public final class SqlListener implements AutoCloseable {
                 openLogins,
                 new ConcurrentHashMap<>(),
                 ConcurrentHashMap.newKeySet());
-        publisher = new NodeStatePublisher(backend);
+        // A read that waits for the disk cannot be interrupted, but its router repeats it after a reset.
+        publisher = new NodeStatePublisher(backend, this::resetRouterConnections);
         routers = new RouterConnections(
                 context, publisher, backend.replica().getNodeId().name(), credentials.adminTokens());
         eventLoops = new SqlEventLoops(eventLoopCount);
@@ -89,7 +90,7 @@ public final class SqlListener implements AutoCloseable {
                 address);
     }
 
-    /** Injects a fault: resets the connections of all routers, and returns their number. */
+    /** Resets the connections of all routers, and returns their number. */
     public int resetRouterConnections() {
         return routers.resetConnections();
     }
