@@ -17,6 +17,9 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -43,6 +46,37 @@ class AccessControlIT {
     void createTable() throws SQLException {
         ClientTarget.resetDatabase(CLUSTER);
         CLUSTER.executeSql("g1", "CREATE TABLE shop.items (id INT PRIMARY KEY)");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void cancelsWaitingWriteOfRemovedAccountThatHoldsNamedLock(ClientTarget target) throws SQLException {
+        String password = runPasswordCommand("user", "add", "worker", "--role=writer");
+        try (ExecutorService executor = Executors.newSingleThreadExecutor();
+                Connection writer = connectAs(target, "worker", password);
+                Connection blocker = CLUSTER.connectToPrimary("g1")) {
+            executeSql(blocker, "BEGIN", "INSERT INTO shop.items VALUES (1)");
+            Future<?> write = executor.submit(() -> {
+                executeSql(writer, "SELECT GET_LOCK('job', 60)", "INSERT INTO items VALUES (1)");
+                return null;
+            });
+            ClusterFixture.waitUntil(
+                    "the write waits",
+                    () -> queryLong(
+                                    blocker,
+                                    "SELECT COUNT(*) FROM information_schema.PROCESSLIST WHERE INFO LIKE 'INSERT%'")
+                            == 1);
+
+            CLUSTER.runCommand("user", "remove", "worker").assertExitCode(0);
+            assertThat(write)
+                    .failsWithin(ClusterFixture.TIMEOUT)
+                    .withThrowableThat()
+                    .withCauseInstanceOf(SQLException.class);
+            executeSql(blocker, "ROLLBACK");
+
+            assertThat(queryLong(blocker, "SELECT COUNT(*) FROM shop.items WHERE id = 1 FOR UPDATE"))
+                    .isZero();
+        }
     }
 
     @ParameterizedTest

@@ -25,7 +25,7 @@ final class OpenLogins {
     void addLogin(ClientConnection connection, Entry entry) {
         entries.put(connection, entry);
         // The account may have changed since the password was checked.
-        closeIfRevoked(connection, entry);
+        closeIfRevoked(connection);
     }
 
     void removeLogin(ClientConnection connection) {
@@ -33,7 +33,7 @@ final class OpenLogins {
     }
 
     void closeRevokedLogins() {
-        entries.forEach(this::closeIfRevoked);
+        entries.keySet().forEach(this::closeIfRevoked);
     }
 
     /** Makes connection pools reconnect. Routers move their sessions themselves. */
@@ -45,9 +45,15 @@ final class OpenLogins {
         });
     }
 
-    private void closeIfRevoked(ClientConnection connection, Entry entry) {
-        String user = entry.account().user();
-        if (!entry.account().equals(accounts.findAccount(user))) {
+    /** Returns whether the account of {@code connection} has changed since its login. */
+    boolean isRevoked(ClientConnection connection) {
+        Entry entry = entries.get(connection);
+        return entry != null
+                && !entry.account().equals(accounts.findAccount(entry.account().user()));
+    }
+
+    private void closeIfRevoked(ClientConnection connection) {
+        if (isRevoked(connection)) {
             // A router attaches the session again, and is then denied.
             connection.close();
         }

@@ -155,7 +155,7 @@ final class RelaySession implements ResponseTarget {
     }
 
     void handleDisconnect() {
-        if (!terminated && session.holdsNamedLocks()) {
+        if (!terminated && session.holdsNamedLocks() && !context.openLogins().isRevoked(connection)) {
             var _ = eventLoop.schedule(this::terminate, LOCK_RETENTION.toNanos(), TimeUnit.NANOSECONDS);
         } else {
             terminate();
