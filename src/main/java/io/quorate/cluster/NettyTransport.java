@@ -66,6 +66,15 @@ public final class NettyTransport {
         }
     }
 
+    /** Closes {@code socket} with a TCP reset, which discards its unacknowledged bytes. Call it on its event loop. */
+    public static void resetSocket(Channel socket) {
+        if (socket.isOpen()) {
+            socket.config().setOption(ChannelOption.SO_LINGER, 0);
+            // Closing from the first handler skips the orderly shutdown of TLS.
+            var _ = socket.pipeline().firstContext().close();
+        }
+    }
+
     /** Sets the channel class of {@code bootstrap}, binds it to {@code address} and returns the listening channel. */
     public static Channel bindListener(ServerBootstrap bootstrap, Address address) {
         ChannelFuture result = bootstrap

@@ -82,6 +82,12 @@ final class NodeConnection extends SimpleChannelInboundHandler<ByteBuf> implemen
         return closed;
     }
 
+    /** Discards what the node has not received. The streams fail in a later task. */
+    void resetSocket() {
+        evictFromPool();
+        NettyTransport.resetSocket(getChannel());
+    }
+
     /** Makes later streams use a new connection. */
     void evictFromPool() {
         evictionAction.accept(this);

@@ -87,6 +87,11 @@ final class NodeStream extends SimpleChannelInboundHandler<ByteBuf> {
         }
     }
 
+    /** Keeps TCP from delivering any message later, and ends every stream of the connection. */
+    void resetConnection() {
+        connection.resetSocket();
+    }
+
     void close() {
         closed = true;
         firstReplyTimeout.cancel(false);

@@ -120,7 +120,14 @@ final class RouterSession implements CommandHandler, NodeStream.Listener {
     /** Makes the session leave its node if the routing table requires that. Thread-safe. */
     void scheduleRouteCheck() {
         eventLoop.execute(() -> {
-            if (node != null && policy.isRouteLost(group.getTable(), node.getRoute())) {
+            RoutingTable table = group.getTable();
+            if (node != null && policy.isRouteLost(table, node.getRoute())) {
+                // Neither a later epoch nor another attachment will fence the request before the client gets its error.
+                if (hasUnknownOutcome()
+                        && table.refusal() != null
+                        && !table.reachableNodeIds().contains(node.getRoute().nodeId())) {
+                    node.resetConnection();
+                }
                 handleNodeFailure("it is unreachable or no longer the primary");
             } else {
                 expireFailedRoutes();

@@ -49,6 +49,7 @@ final class ResettingProxy implements AutoCloseable {
 
     private final AtomicInteger resetCount = new AtomicInteger();
     private volatile Predicate<RelayMessage> resetCondition = _ -> false;
+    private volatile boolean partitioned;
 
     ResettingProxy(GroupConfig group, Credentials credentials) throws IOException {
         for (NodeConfig node : group.nodes()) {
@@ -83,8 +84,18 @@ final class ResettingProxy implements AutoCloseable {
 
     /** Silences the established connections, as a firewall does that has forgotten them. New connections work. */
     void dropEstablishedConnections() throws Throwable {
+        setDropsPackets(true);
+    }
+
+    /** A partition also refuses new connections. */
+    void setPartitioned(boolean isPartitioned) throws Throwable {
+        partitioned = isPartitioned;
+        setDropsPackets(isPartitioned);
+    }
+
+    private void setDropsPackets(boolean dropsPackets) throws Throwable {
         for (Socket socket : List.copyOf(openSockets)) {
-            SocketFilter.dropIncomingPackets(socket);
+            SocketFilter.setDropsPackets(socket, dropsPackets);
         }
     }
 
@@ -116,6 +127,9 @@ final class ResettingProxy implements AutoCloseable {
         openSockets.addAll(List.of(router, node));
         try (router;
                 node) {
+            if (partitioned) {
+                return;
+            }
             relayLoginPacket(new DataInputStream(node.getInputStream()), router);
             relayLoginPacket(new DataInputStream(router.getInputStream()), node);
             Socket secureRouter = tls.createSocket(router, null, true);

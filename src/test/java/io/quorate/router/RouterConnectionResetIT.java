@@ -5,6 +5,7 @@ import static io.quorate.testing.SqlAssertions.executeSql;
 import static io.quorate.testing.SqlAssertions.queryColumn;
 import static io.quorate.testing.SqlAssertions.queryLong;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.quorate.cluster.ClusterConfig;
 import io.quorate.cluster.ClusterFile;
@@ -26,6 +27,7 @@ import java.io.IOException;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -175,6 +177,32 @@ class RouterConnectionResetIT {
             assertThat(queryLong(writer, "SELECT SUM(value) FROM counters")).isEqualTo(10);
             assertThat(queryLong(writer, "SELECT GET_LOCK('silent', 60)")).isEqualTo(1);
         }
+    }
+
+    /** The router gives up 6 s into the partition, and TCP would retransmit the request 6 s after it was sent. */
+    @Test
+    void deliversNoRequestAfterItsError() throws Throwable {
+        try (Connection connection = connectThroughProxy()) {
+            proxy.setPartitioned(true);
+            Thread.sleep(Duration.ofSeconds(2));
+            assertThatExceptionOfType(SQLException.class)
+                    .isThrownBy(() -> executeSql(connection, "UPDATE counters SET value = 1"))
+                    .extracting(SQLException::getErrorCode)
+                    .isIn(1180, 1290);
+        } finally {
+            proxy.setPartitioned(false);
+        }
+        Thread.sleep(Duration.ofSeconds(7));
+
+        ClusterFixture.waitUntil("the router accepts a login", () -> {
+            try (Connection connection = connectThroughProxy()) {
+                assertThat(queryLong(connection, "SELECT SUM(value) FROM counters"))
+                        .isZero();
+                return true;
+            } catch (SQLException _) {
+                return false;
+            }
+        });
     }
 
     @Test

@@ -30,13 +30,14 @@ final class SocketFilter {
 
     private SocketFilter() {}
 
-    static void dropIncomingPackets(Socket socket) throws Throwable {
+    static void setDropsPackets(Socket socket, boolean dropsPackets) throws Throwable {
         try (Arena arena = Arena.ofConfined();
                 Stream<Path> files = Files.list(Path.of("/proc/self/fd"))) {
-            // A sock_fprog with one instruction, which accepts 0 bytes of each packet.
+            // A sock_fprog with one instruction, which returns the number of bytes to accept.
+            short mask = (short) (dropsPackets ? 0 : -1);
             MemorySegment program = arena.allocate(ADDRESS, 2);
             program.set(JAVA_SHORT, 0, (short) 1);
-            program.setAtIndex(ADDRESS, 1, arena.allocateFrom(JAVA_SHORT, new short[] {BPF_RET, 0, 0, 0}));
+            program.setAtIndex(ADDRESS, 1, arena.allocateFrom(JAVA_SHORT, new short[] {BPF_RET, 0, mask, mask}));
             for (Path file : files.toList()) {
                 int descriptor = Integer.parseInt(file.getFileName().toString());
                 if (readPort(GET_LOCAL_ADDRESS, descriptor, arena) == socket.getLocalPort()

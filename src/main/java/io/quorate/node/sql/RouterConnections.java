@@ -1,7 +1,6 @@
 package io.quorate.node.sql;
 
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelOption;
 import io.quorate.cluster.NettyTransport;
 import io.quorate.cluster.security.AdminTokens;
 import io.quorate.mysql.auth.Login;
@@ -61,13 +60,7 @@ final class RouterConnections implements LoginHandler {
     /** Aborts every connection with a TCP reset, which discards the messages in transit, and returns their number. */
     int resetConnections() {
         List<Channel> openChannels = List.copyOf(channels);
-        openChannels.forEach(channel -> channel.eventLoop().execute(() -> {
-            if (channel.isOpen()) {
-                channel.config().setOption(ChannelOption.SO_LINGER, 0);
-                // Closing from the first handler skips the orderly shutdown of TLS.
-                var _ = channel.pipeline().firstContext().close();
-            }
-        }));
+        openChannels.forEach(channel -> channel.eventLoop().execute(() -> NettyTransport.resetSocket(channel)));
         return openChannels.size();
     }
 }
