@@ -20,6 +20,11 @@ public interface CaptureHook {
         return 0;
     }
 
+    /** Returns null unless the reply to a commit of {@code changeCount} row changes may have to wait. Thread-safe. */
+    default @Nullable ReplyBarrier createReplyBarrier(int changeCount) {
+        return null;
+    }
+
     /**
      * Returns the definition of a shadow table that holds exactly the rows captured so far, with no known conflict, or null.
      * Called after every batch; read views of that batch can then read the table in that layout too.

@@ -374,6 +374,11 @@ public final class Store implements AutoCloseable {
         return generation.tables().reserveReplyDelay(tableId);
     }
 
+    /** Returns the {@link CaptureHook#createReplyBarrier} of a table, or null if it has no hook. */
+    public @Nullable ReplyBarrier createReplyBarrier(long tableId, int changeCount) {
+        return generation.tables().createReplyBarrier(tableId, changeCount);
+    }
+
     Generation getGeneration() {
         return generation;
     }

@@ -113,6 +113,13 @@ final class Tables {
         return hook == null ? 0 : hook.reserveReplyDelay();
     }
 
+    /** Thread-safe. */
+    @Nullable
+    ReplyBarrier createReplyBarrier(long tableId, int changeCount) {
+        CaptureHook hook = hooks.get(tableId);
+        return hook == null ? null : hook.createReplyBarrier(changeCount);
+    }
+
     void finishCaptures(Batch batch) {
         for (CaptureHook hook : hooks.values()) {
             hook.finishBatch(batch);

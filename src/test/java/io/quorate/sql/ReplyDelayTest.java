@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.store.Batch;
 import io.quorate.store.CaptureHook;
+import io.quorate.store.ReplyBarrier;
 import io.quorate.testing.ClusterFixture;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks commits to a table whose build slows its writers. */
 class ReplyDelayTest extends EngineTestBase {
@@ -46,6 +49,43 @@ class ReplyDelayTest extends EngineTestBase {
                 () -> second.execute("SELECT SUM(n) FROM t").equals("2"));
 
         engine.stepDown();
+
+        assertThat(reply.thenApply(TestSession.Reply::getSummary))
+                .succeedsWithin(Duration.ofSeconds(20))
+                .isEqualTo("ok 2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void answersAppliedCommitAtTheReleaseOfItsBarrierOrAtStepDown(boolean stepsDown) {
+        CompletableFuture<Boolean> release = new CompletableFuture<>();
+        CompletableFuture<Long> unappliedChangeCount = new CompletableFuture<>();
+        engine.getStore().getApplier().setCaptureHook(engine.getTable("t").id(), new CaptureHook() {
+            private final AtomicLong capturedCount = new AtomicLong();
+
+            @Override
+            public void captureChange(Batch batch, byte[] primaryKey, byte[] before, byte[] after) {
+                capturedCount.incrementAndGet();
+            }
+
+            @Override
+            public ReplyBarrier createReplyBarrier(int changeCount) {
+                return () -> {
+                    unappliedChangeCount.complete(changeCount - capturedCount.get());
+                    return release;
+                };
+            }
+        });
+        CompletableFuture<TestSession.Reply> reply = first.startStatement("UPDATE t SET n = 1");
+        assertThat(unappliedChangeCount).succeedsWithin(Duration.ofSeconds(20)).isEqualTo(0L);
+        second.executeAll("LOCK TABLES t WRITE", "UNLOCK TABLES");
+        assertNoReply(reply);
+
+        if (stepsDown) {
+            engine.stepDown();
+        } else {
+            release.complete(true);
+        }
 
         assertThat(reply.thenApply(TestSession.Reply::getSummary))
                 .succeedsWithin(Duration.ofSeconds(20))

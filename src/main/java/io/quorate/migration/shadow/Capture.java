@@ -11,6 +11,7 @@ import io.quorate.store.GroupVersion;
 import io.quorate.store.Keyspace;
 import io.quorate.store.PendingCheck;
 import io.quorate.store.ReadView;
+import io.quorate.store.ReplyBarrier;
 import io.quorate.store.Store;
 import io.quorate.store.bulk.BulkReader;
 import java.util.ArrayList;
@@ -271,6 +272,7 @@ final class Capture implements CaptureHook {
         }
         try {
             long logIndex = applier.getCurrentIndex();
+            drainBudget.countCapturedChange(logIndex);
             if (!hasDeferredChanges() && !evaluationBudget.isExhausted(logIndex)) {
                 recordChange(logIndex, primaryKey, before, after, batch);
             } else {
@@ -286,7 +288,7 @@ final class Capture implements CaptureHook {
             isStateWithheld = true;
             deleteState(environment.plan(), batch);
         }
-        drainBudget.countAddedChange(change.logIndex(), !hasDeferredChanges());
+        drainBudget.countAddedChange(!hasDeferredChanges());
         deferredChanges.addValue(change.encode(), batch);
         deferralListener.accept(this);
     }
@@ -316,6 +318,7 @@ final class Capture implements CaptureHook {
             }
         });
         if (!hasDeferredChanges()) {
+            drainBudget.startPause();
             batch.runAfterWrite(environment.changeListener());
         }
     }
@@ -354,11 +357,14 @@ final class Capture implements CaptureHook {
 
     @Override
     public long reserveReplyDelay() {
-        return failure == null
-                ? Math.max(
-                        evaluationBudget.reserveReplyDelay(),
-                        drainBudget.computeReplyDelay(deferredChanges.getLength()))
-                : 0;
+        return failure == null ? evaluationBudget.reserveReplyDelay() : 0;
+    }
+
+    @Override
+    public @Nullable ReplyBarrier createReplyBarrier(int commitChangeCount) {
+        // The first change of an entry never starts the queue.
+        boolean mayBeDeferred = hasDeferredChanges() || (commitChangeCount > 1 && evaluationBudget.isEnabled());
+        return mayBeDeferred ? () -> drainBudget.awaitRelease(commitChangeCount) : null;
     }
 
     @Override
@@ -466,6 +472,7 @@ final class Capture implements CaptureHook {
     private void failBuild(RuntimeException cause, Batch batch) {
         failure = cause;
         verified = false;
+        drainBudget.releaseReplies();
         deleteState(environment.plan(), batch);
     }
 

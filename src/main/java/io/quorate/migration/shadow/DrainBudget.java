@@ -2,11 +2,17 @@ package io.quorate.migration.shadow;
 
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /**
- * Sizes the steps that record {@link DeferredChange}s. Deferring a change is cheaper than recording it, so steps of a
- * fixed length would let writers grow the queue without a limit. Methods are for the apply thread unless they say otherwise.
+ * Sizes the steps that record {@link DeferredChange}s, and decides which replies wait for them. Deferring a change is
+ * cheaper than recording it, so writers could otherwise grow the queue without a limit.
+ *
+ * <p>An entry is large if it has as many changes as the one that started the queue had at that moment. Its reply waits
+ * until the queue is empty and for a pause, in which the build advances and can cut over. Other entries extend the steps, and
+ * replies wait while one step does not suffice for those. Methods are for the apply thread unless they say otherwise.
  */
 final class DrainBudget {
     private static final long MIN_STEP_NANOS = Duration.ofMillis(10).toNanos();
@@ -14,54 +20,97 @@ final class DrainBudget {
     private static final int MAX_STEP_BYTES = 16 << 20;
     private static final int RECORDED_TO_ADDED_RATIO = 2;
 
-    /** The entry that started the queue. Its changes extend no step. */
-    private long firstEntryIndex = -1;
+    /** A pause lasts this much longer than the queue did, so that a replica of half the speed becomes ready too. */
+    private static final long MIN_PAUSE_NANOS = Duration.ofSeconds(1).toNanos();
 
-    private final AtomicLong requiredChangeCount = new AtomicLong();
-    private volatile long nanosPerChange;
+    private final LongSupplier processorClock;
+    private long entryIndex = -1;
+    private long entryChangeCount;
+    private volatile long largeEntryChangeCount = Long.MAX_VALUE;
+    private volatile CompletableFuture<Boolean> pauseEnd = CompletableFuture.completedFuture(true);
+    private volatile CompletableFuture<Boolean> overloadEnd = CompletableFuture.completedFuture(true);
+    private long queueStartNanos;
+    private long requiredChangeCount;
+    private long nanosPerChange;
     private long stepChangeCount;
     private long stepStartNanos;
     private long stepStartProcessorNanos;
 
-    void countAddedChange(long logIndex, boolean wasQueueEmpty) {
+    DrainBudget() {
+        this(() -> ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime());
+    }
+
+    /** {@code processorClock} returns the processor time of the apply thread in nanoseconds. */
+    DrainBudget(LongSupplier processorClock) {
+        this.processorClock = processorClock;
+    }
+
+    /** Call it before a change is recorded or deferred. */
+    void countCapturedChange(long logIndex) {
+        entryChangeCount = logIndex == entryIndex ? entryChangeCount + 1 : 1;
+        entryIndex = logIndex;
+    }
+
+    void countAddedChange(boolean wasQueueEmpty) {
         if (wasQueueEmpty) {
-            firstEntryIndex = logIndex;
-            requiredChangeCount.set(0);
-        } else if (logIndex != firstEntryIndex) {
-            requiredChangeCount.addAndGet(RECORDED_TO_ADDED_RATIO);
+            queueStartNanos = System.nanoTime();
+            pauseEnd = new CompletableFuture<>();
+            largeEntryChangeCount = entryChangeCount;
+        } else if (entryChangeCount < largeEntryChangeCount) {
+            addRequiredChanges(RECORDED_TO_ADDED_RATIO);
+        } else if (entryChangeCount == largeEntryChangeCount) {
+            // The pause limits the writer of a large entry, so its earlier changes must not delay the other writers.
+            addRequiredChanges(-RECORDED_TO_ADDED_RATIO * (entryChangeCount - 1));
         }
     }
 
     void countRecordedChange() {
         stepChangeCount++;
-        requiredChangeCount.updateAndGet(count -> Math.max(0, count - 1));
+        addRequiredChanges(-1);
     }
 
-    /** Returns the nanoseconds that the required changes need beyond one step. Thread-safe. */
-    long computeReplyDelay(long queueLength) {
-        long changeCount = Math.min(requiredChangeCount.get(), RECORDED_TO_ADDED_RATIO * queueLength);
-        return Math.clamp(changeCount * nanosPerChange - MAX_STEP_PROCESSOR_NANOS, 0, WritePacer.MAX_DELAY_NANOS);
+    private void addRequiredChanges(long changeCount) {
+        requiredChangeCount = Math.max(0, requiredChangeCount + changeCount);
+        if (requiredChangeCount * nanosPerChange <= MAX_STEP_PROCESSOR_NANOS) {
+            overloadEnd.complete(true);
+        } else if (overloadEnd.isDone()) {
+            overloadEnd = new CompletableFuture<>();
+        }
+    }
+
+    /** Records that the queue is empty. */
+    void startPause() {
+        addRequiredChanges(-requiredChangeCount);
+        var _ = pauseEnd.completeOnTimeout(
+                true, MIN_PAUSE_NANOS + System.nanoTime() - queueStartNanos, TimeUnit.NANOSECONDS);
+    }
+
+    /** Records that the build has ended or failed. */
+    void releaseReplies() {
+        overloadEnd.complete(true);
+        pauseEnd.complete(true);
+    }
+
+    /** Returns a future that completes when an applied commit of {@code changeCount} changes may be answered. Thread-safe. */
+    CompletableFuture<?> awaitRelease(int changeCount) {
+        return changeCount >= largeEntryChangeCount ? pauseEnd : overloadEnd;
     }
 
     void startStep() {
         stepChangeCount = 0;
         stepStartNanos = System.nanoTime();
-        stepStartProcessorNanos = readProcessorNanos();
+        stepStartProcessorNanos = processorClock.getAsLong();
     }
 
     /** The step must have recorded a change. */
     void finishStep() {
-        nanosPerChange = (System.nanoTime() - stepStartNanos) / stepChangeCount;
+        nanosPerChange = (processorClock.getAsLong() - stepStartProcessorNanos) / stepChangeCount;
     }
 
     boolean canContinueStep(long batchBytes) {
         return System.nanoTime() - stepStartNanos < MIN_STEP_NANOS
-                || (requiredChangeCount.get() > 0
+                || (requiredChangeCount > 0
                         && batchBytes < MAX_STEP_BYTES
-                        && readProcessorNanos() - stepStartProcessorNanos < MAX_STEP_PROCESSOR_NANOS);
-    }
-
-    private static long readProcessorNanos() {
-        return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+                        && processorClock.getAsLong() - stepStartProcessorNanos < MAX_STEP_PROCESSOR_NANOS);
     }
 }

@@ -64,6 +64,11 @@ final class EvaluationBudget {
         }
     }
 
+    /** Returns whether the build evaluates an expression. Thread-safe. */
+    boolean isEnabled() {
+        return clock != null;
+    }
+
     boolean isExhausted(long index) {
         return index == entryIndex && usedNanos > limitNanos;
     }

@@ -13,7 +13,7 @@ final class WritePacer {
     /** Replies may be this far ahead of their schedule, so that an occasional costly row delays none. */
     private static final long BURST_NANOS = Duration.ofMillis(10).toNanos();
 
-    static final long MAX_DELAY_NANOS = Duration.ofSeconds(10).toNanos();
+    private static final long MAX_DELAY_NANOS = Duration.ofSeconds(10).toNanos();
 
     /** The exponential moving average over the table's entries. */
     private long entryCostNanos;

@@ -272,6 +272,11 @@ public final class TableWrites {
         uncommittedRows.appendChanges(entry);
     }
 
+    /** Returns an upper bound of the number of row changes that {@link #appendChanges} adds. */
+    int getChangeCount() {
+        return uncommittedRows.getVersionCount();
+    }
+
     /** Returns whether an entry that was built for the present layout may be submitted. */
     boolean tryBeginCommit() {
         if (!writer.changeState(TableWriter.State.OPEN, TableWriter.State.COMMITTING)) {

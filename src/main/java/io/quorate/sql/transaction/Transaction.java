@@ -10,6 +10,7 @@ import io.quorate.sql.runtime.ExecutionControl;
 import io.quorate.sql.runtime.MemoryAccount;
 import io.quorate.sql.runtime.Suspension;
 import io.quorate.store.ReadView;
+import io.quorate.store.ReplyBarrier;
 import io.quorate.store.payload.SessionResult;
 import io.quorate.store.payload.WriteEntryBuilder;
 import java.util.ArrayList;
@@ -43,6 +44,10 @@ public final class Transaction {
     /** Follows the submitted entry. Its images stay pending until it is applied, also after an early reply. */
     private final class Commit implements CommitService.Callback {
         private final PendingCommit pending = new PendingCommit();
+
+        /** Completes once the entry is applied or has failed. */
+        private final CompletableFuture<Boolean> completion = new CompletableFuture<>();
+
         private final Executor executor;
 
         Commit(Executor executor) {
@@ -59,6 +64,7 @@ public final class Transaction {
             runOnExecutor(() -> {
                 finishCommit(pending, error);
                 ExecutionControl.completeFuture(pending.acknowledged, error);
+                completion.complete(true);
             });
         }
 
@@ -346,10 +352,9 @@ public final class Transaction {
             rollback();
             throw e;
         }
-        long replyDelayNanos = reserveReplyDelay();
-        // Started before the submission, so that a step-down either refuses the entry or ends the timer.
-        CompletableFuture<Boolean> timer = replyDelayNanos == 0 ? null : manager.startReplyTimer(replyDelayNanos);
         Commit commit = new Commit(executor);
+        // Started before the submission, so that a step-down either refuses the entry or ends the timer.
+        CompletableFuture<Boolean> timer = startReplyTimer(commit);
         // The monitor keeps finishCommit from running before the release when a worker thread commits.
         synchronized (this) {
             manager.commitService.submit(epoch, payload, commit);
@@ -366,13 +371,19 @@ public final class Transaction {
         return commit.pending.acknowledged.thenCompose(_ -> timer.thenRunAsync(() -> {}, executor));
     }
 
-    /** Returns the nanoseconds by which the builds of the transaction's tables slow this session. */
-    private long reserveReplyDelay() {
+    /** Returns null unless a build of one of the transaction's tables slows this session. */
+    private @Nullable CompletableFuture<Boolean> startReplyTimer(Commit commit) {
         long delayNanos = 0;
+        CompletableFuture<?> release = ExecutionControl.COMPLETED;
         for (TableWrites writes : tables) {
-            delayNanos = Math.max(delayNanos, manager.store.reserveReplyDelay(writes.writer.tableId));
+            long tableId = writes.writer.tableId;
+            delayNanos = Math.max(delayNanos, manager.store.reserveReplyDelay(tableId));
+            ReplyBarrier barrier = manager.store.createReplyBarrier(tableId, writes.getChangeCount());
+            if (barrier != null) {
+                release = CompletableFuture.allOf(release, commit.completion.thenCompose(_ -> barrier.awaitRelease()));
+            }
         }
-        return delayNanos;
+        return delayNanos == 0 && release.isDone() ? null : manager.startReplyTimer(delayNanos, release);
     }
 
     /** Succeeds only if the locks of the transaction have held until now, because its client may have relied on them. */

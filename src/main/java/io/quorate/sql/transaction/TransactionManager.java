@@ -88,13 +88,14 @@ public final class TransactionManager {
         return waits.describeWait(session);
     }
 
-    /** Returns a future that completes after {@code delayNanos}, or at a step-down. */
+    /** Returns a future that completes once {@code delayNanos} have elapsed and {@code release} is done, or at a step-down. */
     @SuppressWarnings("CollectionUndefinedEquality") // Timers are compared by identity.
-    CompletableFuture<Boolean> startReplyTimer(long delayNanos) {
-        CompletableFuture<Boolean> timer = new CompletableFuture<>();
+    CompletableFuture<Boolean> startReplyTimer(long delayNanos, CompletableFuture<?> release) {
+        CompletableFuture<Boolean> timer = new CompletableFuture<Boolean>()
+                .completeOnTimeout(true, delayNanos, TimeUnit.NANOSECONDS)
+                .thenCombine(release, (_, _) -> true);
         replyTimers.add(timer);
-        var _ = timer.completeOnTimeout(true, delayNanos, TimeUnit.NANOSECONDS)
-                .thenRun(() -> replyTimers.remove(timer));
+        var _ = timer.thenRun(() -> replyTimers.remove(timer));
         return timer;
     }
 

@@ -161,6 +161,10 @@ final class UncommittedRows {
                 : new RowKeys(table, image).getKey(indexNumber);
     }
 
+    int getVersionCount() {
+        return versions.size();
+    }
+
     void appendChanges(WriteEntryBuilder entry) {
         for (Version version : versions) {
             byte[] before = version.submittedImage;
