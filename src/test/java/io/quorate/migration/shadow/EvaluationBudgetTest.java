@@ -15,7 +15,6 @@ import io.quorate.store.Applier;
 import io.quorate.store.GroupVersion;
 import io.quorate.store.Store;
 import io.quorate.store.payload.WriteEntryBuilder;
-import io.quorate.testing.ExpectedFailure;
 import io.quorate.testing.FormatAssertions;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -25,6 +24,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -117,23 +117,39 @@ class EvaluationBudgetTest {
     }
 
     @Test
-    void becomesReadyBetweenRepeatedCostlyEntries(@TempDir Path directory) {
+    void becomesReadyBeforeTheWriterOfACostlyEntryIsAnswered(@TempDir Path directory) {
         try (BuildScenario scenario = createScenario(directory)) {
             TestNode node = scenario.node;
-            Applier applier = node.getStore().getApplier();
             waitForBuild(scenario);
-            int rowCount = insertRowsUntilSomeAreDeferred(scenario, directory.resolve("deferred"));
-            byte[] payload = encodeInsertions(scenario, rowCount, 50 * rowCount);
 
-            boolean isReady = node.submit(_ -> {
-                        applier.apply(applier.getCurrentIndex(), payload);
-                        applier.writeBatch();
-                        return node.getBuilder().confirmReady();
+            CompletableFuture<ShadowProgress.Phase> phaseAtReply = node.submit(_ -> {
+                        int rowCount = applyInsertionsUntilDeferral(scenario);
+                        return awaitReply(node, rowCount)
+                                .thenApply(_ -> node.getBuilder().getProgress().phase());
+                    })
+                    .join();
+            scenario.waitUntil(phaseAtReply::isDone);
+
+            assertThat(phaseAtReply).isCompletedWithValue(ShadowProgress.Phase.READY);
+            assertThat(node.confirmReady()).isTrue();
+        }
+    }
+
+    @Test
+    void answersTheWriterOfACostlyEntryWhenTheBuildEnds(@TempDir Path directory) {
+        try (BuildScenario scenario = createScenario(directory)) {
+            TestNode node = scenario.node;
+            waitForBuild(scenario);
+
+            List<Boolean> answeredStates = node.submit(batch -> {
+                        CompletableFuture<?> reply = awaitReply(node, applyInsertionsUntilDeferral(scenario));
+                        boolean wasAnswered = reply.isDone();
+                        node.getBuilder().discard(batch);
+                        return List.of(wasAnswered, reply.isDone());
                     })
                     .join();
 
-            ExpectedFailure.assertStillFails(
-                    "bug-deferred-queue-never-drains", () -> assertThat(isReady).isTrue());
+            assertThat(answeredStates).containsExactly(false, true);
         }
     }
 
@@ -160,26 +176,39 @@ class EvaluationBudgetTest {
         }
     }
 
-    /** Applies entries of growing size until one leaves the build unready, and saves that state. Returns the number of rows. */
+    private static CompletableFuture<?> awaitReply(TestNode node, int changeCount) {
+        return node.getStore()
+                .createReplyBarrier(node.getSource().id(), changeCount)
+                .awaitRelease();
+    }
+
+    /** Saves the state after {@link #applyInsertionsUntilDeferral}, and returns its result. */
     private static int insertRowsUntilSomeAreDeferred(BuildScenario scenario, Path checkpoint) {
-        TestNode node = scenario.node;
-        Applier applier = node.getStore().getApplier();
-        return node.submit(_ -> {
-                    int rowCount = 0;
-                    while (node.getBuilder().confirmReady()) {
-                        assertThat(rowCount).as("rows without a deferral").isLessThan(15_000);
-                        int firstId = rowCount;
-                        rowCount += 300 + rowCount / 2;
-                        byte[] payload = encodeInsertions(scenario, firstId, rowCount);
-                        node.appendPayload(payload);
-                        applier.apply(applier.getCurrentIndex(), payload);
-                        applier.writeBatch();
-                    }
-                    assertThat(node.getBuilder().getProgress().phase()).isNotEqualTo(ShadowProgress.Phase.READY);
-                    node.getStore().createCheckpoint(checkpoint);
+        return scenario.node
+                .submit(_ -> {
+                    int rowCount = applyInsertionsUntilDeferral(scenario);
+                    scenario.node.getStore().createCheckpoint(checkpoint);
                     return rowCount;
                 })
                 .join();
+    }
+
+    /** On the apply thread, applies entries of growing size until one leaves the build unready. Returns the number of rows. */
+    private static int applyInsertionsUntilDeferral(BuildScenario scenario) {
+        TestNode node = scenario.node;
+        Applier applier = node.getStore().getApplier();
+        int rowCount = 0;
+        while (node.getBuilder().confirmReady()) {
+            assertThat(rowCount).as("rows without a deferral").isLessThan(15_000);
+            int firstId = rowCount;
+            rowCount += 300 + rowCount / 2;
+            byte[] payload = encodeInsertions(scenario, firstId, rowCount);
+            node.appendPayload(payload);
+            applier.apply(applier.getCurrentIndex(), payload);
+            applier.writeBatch();
+        }
+        assertThat(node.getBuilder().getProgress().phase()).isNotEqualTo(ShadowProgress.Phase.READY);
+        return rowCount;
     }
 
     private static byte[] encodeInsertions(BuildScenario scenario, int firstId, int endId) {
