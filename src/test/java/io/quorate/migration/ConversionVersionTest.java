@@ -123,6 +123,29 @@ class ConversionVersionTest {
     }
 
     @Test
+    void evaluatesEachExpressionOfAVersion3MigrationByItsOwnVersion() {
+        String check = "CHECK (TIMEDIFF(s, '890:00:00') > n)";
+        TableDefinition source = createTable("s CHAR(20) PRIMARY KEY, n INT, a CHAR(20) AS (n * 1.000), " + check);
+        String clauses = "MODIFY n DECIMAL(9), MODIFY a VARCHAR(30) AS (n * 1.000), ADD b CHAR(20) AS (n * 1.000)";
+        Object[] row = {Text.of("900:00:00"), 0L, Text.of("stale")};
+        MigrationPlan plan = planVersion3Change(source, clauses);
+        MigrationPlan planWithNewCheck = planVersion3Change(source, clauses + ", ADD " + check.replace("890", "880"));
+
+        assertThat(RowExpressions.ofChange(source, plan.target()).listExpressions())
+                .hasSize(3);
+        assertThat(convertRow(plan, ConversionVersion.V3, row)).endsWith(Text.of("0.000"), Text.of("0"));
+        assertThatThrownBy(() -> convertRow(planWithNewCheck, ConversionVersion.V3, row))
+                .hasMessageContaining("t_chk_2");
+    }
+
+    private static MigrationPlan planVersion3Change(TableDefinition source, String clauses) {
+        TableDefinition target = DdlParser.parseAlterTable("ALTER TABLE t " + clauses, "test")
+                .planChange(source, Instant.EPOCH, ZoneOffset.UTC, ConversionVersion.V3)
+                .target();
+        return new MigrationPlan(1, source, target, 0);
+    }
+
+    @Test
     void keepsExpressionVersionsInCaseOnlyRename() {
         TableDefinition source =
                 createTable("d DATE PRIMARY KEY, a INT AS (YEAR(d) - 2000), CHECK (CONCAT(d, 'a') <> '')");
