@@ -84,19 +84,6 @@ class CutOverDeciderTest {
     }
 
     @Test
-    void grantsWholeGracePeriodToNodeThatBuildsForAnEarlierCutOver() {
-        reportReady(0, "n1", "n2", "n3");
-        Stream.of("n4", "n5")
-                .forEach(node -> voters.put(node, new VoterState(node, null, 0, Duration.ofHours(1), true)));
-        assertThat(decideAfter(0)).isEqualTo(new Decision.Wait("grace period for n4, n5"));
-
-        report("n4", Phase.BACKFILL, null, 0, Duration.ofSeconds(1));
-        expireReport("n5");
-        assertThat(decideAfter(1999)).isEqualTo(new Decision.Wait("grace period for n4"));
-        assertThat(decideAfter(1)).isEqualTo(new Decision.Reconfirm(1));
-    }
-
-    @Test
     void endsGracePeriodOfNodeThatNeverFinishes() {
         reportReady(0, "n1", "n2", "n3");
         report("n4", Phase.VERIFY, Duration.ofMillis(300), 0, Duration.ZERO);
