@@ -8,10 +8,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -70,13 +68,6 @@ public final class CutOverDecider {
     private Duration majorityFailureTime = Duration.ZERO;
 
     private final List<String> switchoverTargets = new ArrayList<>();
-
-    /**
-     * The voters that were catching up at some time during this build. They get the whole grace period: they replay
-     * builds no faster than the group ran them, and would otherwise stay behind while migrations follow each other.
-     */
-    private final Set<String> catchingUpNodes = new HashSet<>();
-
     private Duration inheritedTime = Duration.ZERO;
     private @Nullable Round round;
 
@@ -97,7 +88,6 @@ public final class CutOverDecider {
      * @param elapsedTime the time since the migration was submitted
      */
     public Decision decideNextStep(List<VoterState> voters, Controls controls, Duration elapsedTime, long nowNanos) {
-        catchingUpNodes.addAll(listNodes(voters, VoterState::isCatchingUp));
         Decision alternative = checkPreconditions(voters, controls, elapsedTime, nowNanos);
         if (alternative != null) {
             round = null;
@@ -249,12 +239,9 @@ public final class CutOverDecider {
     }
 
     /** A node reaches the cut-over entry only after its apply lag, and continues its build until then. */
-    private boolean needsGrace(VoterState voter, Duration gracePeriod, Duration waitedTime) {
-        if ((voter.report() == null && !voter.isCatchingUp()) || voter.isReady() || voter.isFailed()) {
+    private static boolean needsGrace(VoterState voter, Duration gracePeriod, Duration waitedTime) {
+        if (voter.report() == null || voter.isReady() || voter.isFailed()) {
             return false;
-        }
-        if (catchingUpNodes.contains(voter.node())) {
-            return waitedTime.compareTo(gracePeriod) < 0;
         }
         Duration applyLag = voter.applyLag().compareTo(MIN_COUNTED_APPLY_LAG) < 0 ? Duration.ZERO : voter.applyLag();
         Duration remainingTime = voter.getRemainingTime();

@@ -10,14 +10,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param report null unless a recent report has come from the voter's current incarnation and contains the build
  * @param confirmedRound the last confirmation round that the voter had received when it made that report
- * @param isCatchingUp whether the voter is still building for a migration that has ended on the primary
  */
-public record VoterState(
-        String node, @Nullable BuildReport report, long confirmedRound, Duration applyLag, boolean isCatchingUp) {
-    public VoterState(String node, @Nullable BuildReport report, long confirmedRound, Duration applyLag) {
-        this(node, report, confirmedRound, applyLag, false);
-    }
-
+public record VoterState(String node, @Nullable BuildReport report, long confirmedRound, Duration applyLag) {
     boolean isReady() {
         return report != null && report.isReady();
     }

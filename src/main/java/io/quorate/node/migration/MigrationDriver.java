@@ -23,6 +23,7 @@ import io.quorate.schema.SqlException;
 import io.quorate.schema.TableDefinition;
 import io.quorate.sql.SqlEngine;
 import io.quorate.store.GroupVersion;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -38,6 +39,9 @@ import org.slf4j.LoggerFactory;
 final class MigrationDriver {
 
     private static final Logger LOG = LoggerFactory.getLogger(MigrationDriver.class);
+
+    /** Bounds the delay of a start for a node that is catching up. */
+    private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(2);
 
     /** What the drivers of one node share. {@code stepRequester} schedules the next {@link #advanceMigration}. */
     record Services(
@@ -56,6 +60,7 @@ final class MigrationDriver {
     private final CutOverGuard cutOverGuard;
     private final HoldLimit holdLimit = new HoldLimit();
     private @Nullable Deadline spaceDeadline;
+    private @Nullable Deadline catchUpDeadline;
     private @Nullable CompletableFuture<?> runningStep;
     private @Nullable CompletableFuture<List<Conflict>> runningConflictCheck;
     private volatile List<Conflict> conflicts = List.of();
@@ -178,6 +183,10 @@ final class MigrationDriver {
                 return delayStart();
             }
             MigrationPlan plan = services.planner().planStart(migration.spec(), Instant.now());
+            if (mustWaitForCatchUp(plan)) {
+                waitReason = "a node is catching up with earlier migrations";
+                return delayStart();
+            }
             return plan.usesRowNumbers() && numbering == null
                     ? startNumbering(migration, plan)
                     : commitStart(migration, plan);
@@ -229,6 +238,13 @@ final class MigrationDriver {
             spaceDeadline = Deadline.after(MigrationSubmitter.SPACE_TIMEOUT);
         }
         return !spaceDeadline.isExpired();
+    }
+
+    private boolean mustWaitForCatchUp(MigrationPlan plan) {
+        if (catchUpDeadline == null) {
+            catchUpDeadline = Deadline.after(CATCH_UP_TIMEOUT);
+        }
+        return !catchUpDeadline.isExpired() && services.planner().isAwaitingCatchUp(plan);
     }
 
     private CompletableFuture<?> startNumbering(Migration migration, MigrationPlan plan) {

@@ -8,6 +8,7 @@ import io.quorate.schema.ByteWriter;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A message between the migration services of a group. Any message may be lost. */
@@ -47,8 +48,21 @@ sealed interface MigrationMessage {
 
         /** Returns whether this node is still working on a build that has ended on {@code primary}. */
         boolean isCatchingUpWith(Report primary) {
+            return streamOutdatedBuilds(primary).findAny().isPresent();
+        }
+
+        /** Returns whether such a build has begun or advanced since this node's {@code previous} report. */
+        boolean hasAdvancedSince(Report previous, Report primary) {
+            return streamOutdatedBuilds(primary)
+                    .anyMatch(build -> previous.findBuild(build.buildId())
+                            .map(earlier -> earlier.progress().fraction()
+                                    < build.progress().fraction())
+                            .orElse(true));
+        }
+
+        private Stream<BuildReport> streamOutdatedBuilds(Report primary) {
             return builds.stream()
-                    .anyMatch(build -> !build.isFailed()
+                    .filter(build -> !build.isFailed()
                             && !build.isReady()
                             && build.buildId() <= primary.appliedIndex()
                             && primary.findBuild(build.buildId()).isEmpty());

@@ -90,6 +90,11 @@ final class MigrationPlanner {
                         .isPresent();
     }
 
+    /** Returns whether the start of {@code plan} would keep a node behind. See {@link CatchUpTracker}. */
+    boolean isAwaitingCatchUp(MigrationPlan plan) {
+        return plan.getMethod() != MigrationPlan.Method.METADATA && reports.isVoterCatchingUp();
+    }
+
     MigrationPlan planChange(MigrationSpec spec, Instant time) {
         return recordFormerKey(planLayout(spec, time)).adaptToGroupVersion(store.getGroupVersion());
     }

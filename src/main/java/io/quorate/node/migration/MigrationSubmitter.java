@@ -75,8 +75,8 @@ final class MigrationSubmitter {
             Instant now,
             @Nullable MigrationPlan plan) {
         // Without a plan the migration stays queued until its driver starts it.
-        MigrationEntry.Submit entry =
-                new MigrationEntry.Submit(spec, controls, now, plan == null || plan.usesRowNumbers() ? null : plan);
+        boolean isQueued = plan == null || plan.usesRowNumbers() || planner.isAwaitingCatchUp(plan);
+        MigrationEntry.Submit entry = new MigrationEntry.Submit(spec, controls, now, isQueued ? null : plan);
         byte[] payload = fence.apply(entry).encode();
         if (plan == null || !entry.includesCutOver()) {
             return committer.commitPayload(epoch, payload);

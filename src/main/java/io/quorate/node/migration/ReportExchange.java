@@ -61,6 +61,7 @@ final class ReportExchange {
     private final LocalBuilds builds;
     private final Pacer pacer;
     private final Map<NodeId, ReceivedReport> reports = new ConcurrentHashMap<>();
+    private final Map<NodeId, CatchUpTracker> catchUpTrackers = new ConcurrentHashMap<>();
     private volatile Reconfirm lastReconfirm = new Reconfirm(0, 0);
     private volatile List<BuildReport> leaders = List.of();
     private Deadline nextLeaderBroadcast = Deadline.after(Duration.ZERO);
@@ -78,11 +79,28 @@ final class ReportExchange {
                 case Reconfirm reconfirm -> lastReconfirm = reconfirm;
                 case WriteLatency latency -> pacer.acceptWriteReading(latency.reading());
                 case Leaders received -> leaders = received.builds();
-                case Report report -> reports.put(sender, new ReceivedReport(report, System.nanoTime()));
+                case Report report -> receiveReport(sender, report);
             }
         } catch (RuntimeException e) {
             LOG.warn("ignoring a migration message from {}: {}", sender, e.toString());
         }
+    }
+
+    private void receiveReport(NodeId sender, Report report) {
+        reports.put(sender, new ReceivedReport(report, System.nanoTime()));
+        ReceivedReport own = reports.get(replica.getNodeId());
+        if (own != null) {
+            catchUpTrackers
+                    .computeIfAbsent(sender, _ -> new CatchUpTracker())
+                    .recordReport(report, own.report(), System.nanoTime());
+        }
+    }
+
+    /** See {@link CatchUpTracker}. */
+    boolean isVoterCatchingUp() {
+        return listVoters().stream()
+                .flatMap(voter -> Stream.ofNullable(catchUpTrackers.get(voter.id())))
+                .anyMatch(tracker -> tracker.isCatchingUp(System.nanoTime()));
     }
 
     /** On the primary, also passes the write latency to the pacers if a build or a dry run uses them. */
@@ -212,15 +230,13 @@ final class ReportExchange {
     }
 
     List<VoterState> listVoterStates(long buildId) {
-        ReceivedReport own = reports.get(replica.getNodeId());
         return listVoters().stream()
                 .map(voter -> findReport(voter)
                         .map(report -> new VoterState(
                                 voter.id().name(),
                                 report.findBuild(buildId).orElse(null),
                                 report.confirmedRound(),
-                                report.applyLag(),
-                                own != null && report.isCatchingUpWith(own.report())))
+                                report.applyLag()))
                         .orElseGet(() -> new VoterState(voter.id().name(), null, 0, Duration.ZERO)))
                 .toList();
     }
