@@ -44,10 +44,10 @@ public final class RowIdColumn {
         return columns;
     }
 
-    /** Returns {@code target} with the column ids of the declared {@code formerKey} as the comment of its hidden column. */
-    public static TableDefinition recordFormerKey(TableDefinition target, IndexDefinition formerKey) {
+    /** Returns {@code target} with the ids of the columns whose values its row ids hold, as the comment of its hidden column. */
+    public static TableDefinition recordFormerKey(TableDefinition target, List<Integer> formerKeyColumnIds) {
         List<Column> columns = new ArrayList<>(target.columns());
-        String columnIds = formerKey.columnIds().stream().map(String::valueOf).collect(Collectors.joining(","));
+        String columnIds = formerKeyColumnIds.stream().map(String::valueOf).collect(Collectors.joining(","));
         columns.add(columns.removeLast().withComment(columnIds));
         return target.withColumns(columns);
     }
@@ -69,9 +69,16 @@ public final class RowIdColumn {
 
     /** Returns whether the recorded former key has a column that {@code table} no longer has. */
     public static boolean holdsDroppedColumn(TableDefinition table) {
+        return listFormerKeyColumnIds(table).stream()
+                .anyMatch(id -> table.findColumnById(id).isEmpty());
+    }
+
+    /** Returns the ids that {@link #recordFormerKey} has recorded. There are none from before group version 3. */
+    public static List<Integer> listFormerKeyColumnIds(TableDefinition table) {
         return findIn(table).map(Column::comment).filter(columnIds -> !columnIds.isEmpty()).stream()
                 .flatMap(columnIds -> Arrays.stream(columnIds.split(",", -1)))
-                .anyMatch(id -> table.findColumnById(Integer.parseInt(id)).isEmpty());
+                .map(Integer::valueOf)
+                .toList();
     }
 
     public static Optional<Column> findIn(TableDefinition table) {

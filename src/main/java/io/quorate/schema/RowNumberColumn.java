@@ -106,10 +106,13 @@ public final class RowNumberColumn {
 
     /** Returns {@code target} with a {@link RowIdColumn} that continues the row number column of {@code source}. */
     public static TableDefinition linkRowIdColumn(TableDefinition source, TableDefinition target) {
-        TableDefinition linked = linkColumn(
-                source,
-                target.withColumns(RowIdColumn.omitFormerKey(target)),
-                target.columns().size() - 1);
+        return numberRowIds(source, linkColumn(source, target, target.columns().size() - 1));
+    }
+
+    /** Returns {@code target} with a {@link RowIdColumn} in which the row numbers of {@code source} replace the former keys. */
+    public static TableDefinition numberRowIds(TableDefinition source, TableDefinition target) {
+        TableDefinition linked = RowIdColumn.recordFormerKey(
+                target, List.of(findIn(source).orElseThrow().id()));
         // New row ids change the entries of every index.
         return new TableChange(source, linked).planTarget(false);
     }

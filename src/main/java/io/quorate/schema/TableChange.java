@@ -68,7 +68,9 @@ public record TableChange(TableDefinition source, TableDefinition target) {
      */
     public boolean containsRowNumber(IndexDefinition index) {
         return RowNumberColumn.findIn(source)
-                .filter(column -> index.columnIds().contains(column.id()))
+                .filter(column -> index.columnIds().contains(column.id())
+                        || (index.isHidden()
+                                && RowIdColumn.listFormerKeyColumnIds(target).contains(column.id())))
                 .isPresent();
     }
 

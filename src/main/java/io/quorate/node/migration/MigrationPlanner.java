@@ -17,12 +17,16 @@ import io.quorate.schema.RowNumberColumn;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.TableChange;
 import io.quorate.schema.TableDefinition;
+import io.quorate.schema.codec.RowCodec;
+import io.quorate.schema.value.Binary;
 import io.quorate.sql.InternalDatabase;
 import io.quorate.sql.ddl.AlterPlan;
 import io.quorate.sql.ddl.AlterTable;
 import io.quorate.sql.ddl.CheckNames;
 import io.quorate.sql.ddl.DdlParser;
+import io.quorate.store.Cursor;
 import io.quorate.store.GroupVersion;
+import io.quorate.store.ReadView;
 import io.quorate.store.Store;
 import io.quorate.store.catalog.Catalog;
 import java.time.Duration;
@@ -127,7 +131,8 @@ final class MigrationPlanner {
         store.getGroupVersion().checkTable(plan.target());
         TableChange change = new TableChange(source, plan.target());
         boolean addsAutoIncrement = change.addsFirstAutoIncrementColumn();
-        if (addsAutoIncrement || needsNumberedRowIds(change)) {
+        boolean numbersRowIds = needsNumberedRowIds(change);
+        if (addsAutoIncrement || numbersRowIds) {
             TableDefinition numbered = addsAutoIncrement
                     ? RowNumberColumn.addTo(source, spec.id())
                     : RowNumberColumn.addForRowIds(source, spec.id());
@@ -136,10 +141,11 @@ final class MigrationPlanner {
                             RowNumberColumn.removeFrom(numbered), time, spec.zone(), expressionVersion)
                     .target();
             if (addsAutoIncrement) {
+                TableDefinition linked = RowNumberColumn.linkAutoIncrementColumn(numbered, target);
                 return new MigrationPlan(
                         layoutVersion,
                         numbered,
-                        RowNumberColumn.linkAutoIncrementColumn(numbered, target),
+                        numbersRowIds ? RowNumberColumn.numberRowIds(numbered, linked) : linked,
                         plan.autoIncrement());
             }
             TableDefinition linked = RowNumberColumn.linkRowIdColumn(numbered, target);
@@ -158,7 +164,37 @@ final class MigrationPlanner {
     private boolean needsNumberedRowIds(TableChange change) {
         boolean isRewrite = change.target().primaryKey().keyspaceId() == IndexDefinition.UNASSIGNED;
         return store.getGroupVersion().isAtLeast(GroupVersion.V3)
-                && (change.hidesDroppedKeyColumn() || (isRewrite && RowIdColumn.holdsDroppedColumn(change.target())));
+                && (change.hidesDroppedKeyColumn()
+                        || (isRewrite
+                                && (RowIdColumn.holdsDroppedColumn(change.target())
+                                        || mayHoldUnrecordedColumn(change))));
+    }
+
+    /** Nothing records the columns of a key that was hidden before group version 3, so any dropped column may be one. */
+    private boolean mayHoldUnrecordedColumn(TableChange change) {
+        TableDefinition source = change.source();
+        TableDefinition target = change.target();
+        if (!RowIdColumn.isIn(source)
+                || !RowIdColumn.isIn(target)
+                || !RowIdColumn.listFormerKeyColumnIds(target).isEmpty()
+                || target.columns().size() == target.nextColumnId()) {
+            return false;
+        }
+        try (ReadView view = store.openLatestView()) {
+            // A cut-over may have replaced the layout of the source meanwhile.
+            TableDefinition stored = view.getCatalog().findTable(source.id());
+            return stored != null && RowIdColumn.isIn(stored) && hasRowWithFormerKey(stored, view);
+        }
+    }
+
+    /** Reads one row, because the ids with a former key precede all others. */
+    private static boolean hasRowWithFormerKey(TableDefinition table, ReadView view) {
+        int position = table.columns().indexOf(RowIdColumn.findIn(table).orElseThrow());
+        try (Cursor cursor = view.openCursor(table.primaryKey().keyspaceId(), null, null, false)) {
+            return cursor.next()
+                    && new RowCodec(table).decodeRow(cursor.getValue())[position] instanceof Binary id
+                    && RowIdColumn.decodeNumber(id) == 0;
+        }
     }
 
     private MigrationPlan recordFormerKey(MigrationPlan plan) {
@@ -171,7 +207,7 @@ final class MigrationPlanner {
                 ? new MigrationPlan(
                         plan.layoutVersion(),
                         source,
-                        RowIdColumn.recordFormerKey(target, source.primaryKey()),
+                        RowIdColumn.recordFormerKey(target, source.primaryKey().columnIds()),
                         plan.autoIncrement(),
                         plan.rules())
                 : plan;

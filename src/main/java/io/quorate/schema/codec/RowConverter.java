@@ -9,9 +9,11 @@ import io.quorate.schema.RowExpressions;
 import io.quorate.schema.RowIdColumn;
 import io.quorate.schema.RowNumberColumn;
 import io.quorate.schema.SqlException;
+import io.quorate.schema.TableChange;
 import io.quorate.schema.TableDefinition;
 import io.quorate.schema.value.Binary;
 import io.quorate.schema.value.ColumnConversion;
+import java.nio.ByteBuffer;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,13 +57,18 @@ public final class RowConverter {
                 row.copyFields(previousId.id(), previousId.id() + 1, output);
                 return;
             }
-            if (!(row.readValue(source) instanceof Binary number)) {
-                throw new SqlException(
-                        ErrorCode.ROW_TOO_LARGE, "Row size too large: the row has no space for its hidden key");
-            }
             buffer.reset();
             RowIdColumn.appendFormerKeyPrefix(buffer);
-            buffer.writeBytes(number.bytes());
+            switch (row.readValue(source)) {
+                case Binary number -> buffer.writeBytes(number.bytes());
+                case Number number ->
+                    buffer.writeBytes(ByteBuffer.allocate(Long.BYTES)
+                            .putLong(number.longValue())
+                            .array());
+                case null, default ->
+                    throw new SqlException(
+                            ErrorCode.ROW_TOO_LARGE, "Row size too large: the row has no space for its hidden key");
+            }
             writeString(buffer, output);
         }
     }
@@ -116,7 +123,7 @@ public final class RowConverter {
         int fieldCount = RowCodec.countFields(target.columns());
         for (int id = 0; id < fieldCount; id++) {
             Step step = planStep(
-                    source,
+                    new TableChange(source, target),
                     expressions.computesColumn(id)
                             ? null
                             : target.findColumnById(id).orElse(null));
@@ -129,9 +136,17 @@ public final class RowConverter {
         steps = planned.toArray(Step[]::new);
     }
 
-    private static Step planStep(TableDefinition sourceTable, @Nullable Column target) {
+    private static Step planStep(TableChange tableChange, @Nullable Column target) {
         if (target == null) {
             return new WriteConstant(new byte[] {Fields.NULL});
+        }
+        TableDefinition sourceTable = tableChange.source();
+        if (target.name().equals(RowIdColumn.NAME)
+                && tableChange.containsRowNumber(tableChange.target().primaryKey())) {
+            return new WriteNumberedRowId(
+                    RowNumberColumn.findIn(sourceTable).orElseThrow(),
+                    RowIdColumn.findIn(sourceTable).orElse(null),
+                    new ByteWriter());
         }
         Column source = sourceTable.findColumnById(target.id()).orElse(null);
         if (source == null && target.name().equals(RowIdColumn.NAME)) {
@@ -141,10 +156,6 @@ public final class RowConverter {
             return target.hasValidInitialValue()
                     ? new WriteConstant(ValueCodec.encodeInitialValue(target))
                     : new RejectRow(target);
-        }
-        if (target.name().equals(RowIdColumn.NAME) && !source.name().equals(RowIdColumn.NAME)) {
-            return new WriteNumberedRowId(
-                    source, RowIdColumn.findIn(sourceTable).orElse(null), new ByteWriter());
         }
         ColumnChange change = new ColumnChange(source, target);
         if (change.keepsFields()) {

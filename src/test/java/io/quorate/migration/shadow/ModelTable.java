@@ -45,6 +45,15 @@ record ModelTable(TableDefinition definition) {
             String value = source.definition.findColumnById(column.id()).isEmpty()
                     ? source.formatAddedValue(row, column)
                     : source.formatValue(row, column);
+            Column number = RowNumberColumn.findIn(source.definition)
+                    .filter(found -> found.type().kind().isInteger())
+                    .orElse(null);
+            if (number != null
+                    && column.isHidden()
+                    && column.comment().equals(String.valueOf(number.id()))
+                    && value.startsWith("00")) {
+                value = "00%016x".formatted(Long.parseLong(row.get(number.id())));
+            }
             if (!acceptsValue(column, value)) {
                 return Optional.empty();
             }

@@ -177,6 +177,23 @@ class ShadowBuilderPropertyTest {
                 source -> TestAlterations.planInverse(original, source));
     }
 
+    @ParameterizedTest
+    @MethodSource("generateFewSeeds")
+    void matchesModelWhenANewAutoIncrementColumnReplacesAFormerKey(long seed) throws IOException {
+        configureKeyMoves(seed + (1 << 23));
+        TableDefinition generated = new RandomLayouts(random).generateSource();
+        boolean hasRowIds = seed % 2 == 0;
+        TableDefinition table = TestAlterations.alterTable(
+                generated.withIndexes(List.of(generated.primaryKey())),
+                (hasRowIds ? "DROP PRIMARY KEY, " : "") + "ADD KEY (c1)");
+        String clauses =
+                (hasRowIds ? "" : "DROP PRIMARY KEY, ") + "DROP c0, ADD id BIGINT AUTO_INCREMENT, ADD KEY (id)";
+        runMigration(
+                random.nextBoolean(),
+                RowNumberColumn.addTo(table, "m1"),
+                source -> TestAlterations.planNumberedRowIds(source, clauses));
+    }
+
     private void configureKeyMoves(long seed) {
         random = new Random((seed << 8) * 0x9E3779B97F4A7C15L);
         workerCount = 3;

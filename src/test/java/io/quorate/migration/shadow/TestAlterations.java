@@ -32,6 +32,12 @@ final class TestAlterations {
         return target.assignKeyspaceIds(new AtomicLong(FIRST_TARGET_KEYSPACE_ID)::getAndIncrement);
     }
 
+    /** Like {@link #planTarget}, and the values of the new AUTO_INCREMENT column replace the former keys. */
+    static TableDefinition planNumberedRowIds(TableDefinition source, String clauses) {
+        return RowNumberColumn.numberRowIds(source, planTarget(source, clauses))
+                .assignKeyspaceIds(new AtomicLong(FIRST_TARGET_KEYSPACE_ID)::getAndIncrement);
+    }
+
     static TableDefinition planInverse(TableDefinition original, TableDefinition current) {
         return new TableChange(original, current)
                 .planInverse()

@@ -7,6 +7,7 @@ import io.quorate.migration.Migrations;
 import io.quorate.schema.ByteWriter;
 import io.quorate.schema.Collation;
 import io.quorate.schema.IndexDefinition;
+import io.quorate.schema.RowIdColumn;
 import io.quorate.schema.RowNumberColumn;
 import io.quorate.schema.TableDefinition;
 import io.quorate.schema.codec.RowCodec;
@@ -14,10 +15,12 @@ import io.quorate.schema.codec.RowConverter;
 import io.quorate.schema.value.Text;
 import io.quorate.sql.ddl.CreateTable;
 import io.quorate.sql.ddl.DdlParser;
+import io.quorate.store.ApplyResult;
 import io.quorate.store.GroupVersion;
+import io.quorate.store.Store;
 import io.quorate.store.StoreFixture;
 import io.quorate.store.catalog.CatalogChange;
-import io.quorate.testing.ExpectedFailure;
+import io.quorate.store.payload.WriteEntryBuilder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -26,6 +29,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Drops the primary key column {@code code} of a table, which then has a hidden key. */
 class DroppedKeyValuesTest {
@@ -56,11 +61,7 @@ class DroppedKeyValuesTest {
         byte[] row = new RowCodec(plans.getFirst().source()).encodeRow(new Object[] {Text.of("secret"), 1L});
 
         for (MigrationPlan plan : plans) {
-            TableDefinition source =
-                    plan.usesRowNumbers() ? RowNumberColumn.addWithPlaceholder(plan.source()) : plan.source();
-            ByteWriter converted = new ByteWriter();
-            new RowConverter(source, plan.target(), ZoneOffset.UTC).convertRow(row, 0, row.length, converted);
-            row = converted.toByteArray();
+            row = convertRow(plan, row);
         }
 
         assertThat(new String(row, StandardCharsets.ISO_8859_1)).doesNotContain("secret");
@@ -74,9 +75,30 @@ class DroppedKeyValuesTest {
                 planChanges(GroupVersion.V3, "n INT", "DROP code, ADD id INT AUTO_INCREMENT, ADD KEY (id)", "FORCE");
         String row = convertRow(plans.getFirst());
 
-        assertThat(plans.getLast().usesRowNumbers()).isTrue();
-        ExpectedFailure.assertStillFails(
-                "bug-dropped-key-values-stay-on-disk", () -> assertThat(row).doesNotContain("secret"));
+        assertThat(row).doesNotContain("secret");
+        assertThat(plans.getLast().usesRowNumbers()).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, FORCE", "true, 'ADD id INT AUTO_INCREMENT, ADD KEY (id)'", "false, FORCE"})
+    void removesAKeyThatWasDroppedBeforeVersion3Once(boolean hasFormerKey, String change) {
+        MigrationPlan drop = planDrop(GroupVersion.V2, "n INT");
+        byte[] row = hasFormerKey
+                ? convertRow(drop).getBytes(StandardCharsets.ISO_8859_1)
+                : new RowCodec(drop.target()).encodeRow(new Object[] {1L, RowIdColumn.encodeNumber(1)});
+        assertThat(new String(row, StandardCharsets.ISO_8859_1).contains("secret"))
+                .isEqualTo(hasFormerKey);
+
+        try (StoreFixture fixture = new StoreFixture(directory.resolve("upgraded"))) {
+            fixture.applyPayload(GroupVersion.V3.encodeEntry());
+            MigrationPlan plan = planChange(fixture, drop.target(), change, row);
+            byte[] converted = convertRow(plan, row);
+
+            assertThat(new String(converted, StandardCharsets.ISO_8859_1)).doesNotContain("secret");
+            assertThat(plan.usesRowNumbers()).isEqualTo(hasFormerKey);
+            assertThat(planChange(fixture, plan.target(), "FORCE", converted).usesRowNumbers())
+                    .isFalse();
+        }
     }
 
     private MigrationPlan planDrop(GroupVersion version, String otherElements) {
@@ -91,22 +113,43 @@ class DroppedKeyValuesTest {
                     "CREATE TABLE t (code VARCHAR(20) COLLATE utf8mb4_0900_bin PRIMARY KEY, " + otherElements + ")",
                     "shop");
             TableDefinition layout = create.buildDefinition(Collation.DEFAULT, ZoneOffset.UTC);
-            MigrationPlanner planner =
-                    new MigrationPlanner(fixture.getStore(), () -> new Migrations(List.of()), null, null);
             List<MigrationPlan> plans = new ArrayList<>();
             for (String change : changes) {
-                String name = "t" + plans.size();
-                List<IndexDefinition> indexes = layout.indexes().stream()
-                        .map(index -> index.withKeyspaceId(IndexDefinition.UNASSIGNED))
-                        .toList();
-                fixture.changeCatalog(new CatalogChange.CreateTable(
-                        layout.withName("shop", name).withIndexes(indexes), 0));
-                plans.add(planner.planChange(
-                        planner.createSpec("m1", "shop", "ALTER TABLE " + name + " " + change, false), Instant.EPOCH));
+                plans.add(planChange(fixture, layout, change));
                 layout = plans.getLast().target();
             }
             return plans;
         }
+    }
+
+    /** Plans {@code change} on a new table with {@code layout} and {@code rows}. */
+    private static MigrationPlan planChange(
+            StoreFixture fixture, TableDefinition layout, String change, byte[]... rows) {
+        Store store = fixture.getStore();
+        String name = "t" + store.getAppliedIndex();
+        List<IndexDefinition> indexes = layout.indexes().stream()
+                .map(index -> index.withKeyspaceId(IndexDefinition.UNASSIGNED))
+                .toList();
+        fixture.changeCatalog(
+                new CatalogChange.CreateTable(layout.withName("shop", name).withIndexes(indexes), 0));
+        long tableId = store.getCatalog().getTable("shop", name).id();
+        for (byte[] row : rows) {
+            WriteEntryBuilder entry = new WriteEntryBuilder();
+            entry.startTable(tableId, store.getCatalog().getLayoutVersion(tableId), 0);
+            entry.addRowChange(null, row);
+            assertThat(fixture.applyPayload(entry.build(null))).isEqualTo(ApplyResult.APPLIED);
+        }
+        MigrationPlanner planner = new MigrationPlanner(store, () -> new Migrations(List.of()), null, null);
+        return planner.planChange(
+                planner.createSpec("m1", "shop", "ALTER TABLE " + name + " " + change, false), Instant.EPOCH);
+    }
+
+    private static byte[] convertRow(MigrationPlan plan, byte[] row) {
+        TableDefinition source =
+                plan.usesRowNumbers() ? RowNumberColumn.addWithPlaceholder(plan.source()) : plan.source();
+        ByteWriter converted = new ByteWriter();
+        new RowConverter(source, plan.target(), ZoneOffset.UTC).convertRow(row, 0, row.length, converted);
+        return converted.toByteArray();
     }
 
     private static String convertRow(MigrationPlan plan) {

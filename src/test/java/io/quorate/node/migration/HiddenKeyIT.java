@@ -134,6 +134,24 @@ class HiddenKeyIT {
     }
 
     @Test
+    void dropsKeyColumnAndAddsAutoIncrementColumnUnderWrites() throws SQLException {
+        String change = "DROP id, DROP KEY by_code, ADD number INT AUTO_INCREMENT, ADD KEY (number)";
+        MigratingTable table = new MigratingTable(CLUSTER);
+        table.runStart(change, "--dry-run").assertExitCode(0);
+        table.startMigration(change, "--postpone-cut-over");
+        table.writeRandomRows();
+        table.waitForState(State.READY);
+        table.writeRandomRows();
+        table.runControl("complete", "--wait").assertExitCode(0);
+
+        table.executeSql("ALTER TABLE expected DROP id, DROP KEY by_code");
+        table.executeOnBothTables("INSERT INTO items (code, price, channel, zip) VALUES ('new', 1, 'web', '1')");
+        table.executeSql("ALTER TABLE items DROP number");
+        table.executeOnBothTables("ALTER TABLE items ADD PRIMARY KEY (code)");
+        table.assertEqualsExpected();
+    }
+
+    @Test
     void addsKeyOnceDuplicatesAreDeletedAndReverts() throws SQLException {
         MigratingTable table = new MigratingTable(CLUSTER, DROP_KEYS);
         table.executeSql("ALTER TABLE items " + DROP_KEYS, "INSERT INTO items SELECT * FROM items WHERE id = 2");
