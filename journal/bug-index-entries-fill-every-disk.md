@@ -11,7 +11,7 @@ and for a running build, and the redo file of a large entry. A write stays charg
 column sizes would be cheaper, but would refuse statements that need a fiftieth of it.
 
 A model that tested the first version found that it evaluated a build's expressions on an event loop, for 28 s. A build whose target has
-expressions is now charged by the size of the source row, which can be too little for a generated column.
+expressions evaluates none, and is [charged by its declared types](bug-generated-columns-fill-every-disk.md).
 `WriteSizeEstimatorTest` shows that no `CHECK` is evaluated, and failed against the first version.
 
 A replica still assumes twice the entry, because it cannot decode entries on the replication thread. One whose disk is smaller than

@@ -7,10 +7,10 @@ import io.quorate.migration.MigrationPlan;
 import io.quorate.migration.Stage;
 import io.quorate.schema.ByteReader;
 import io.quorate.schema.ByteWriter;
+import io.quorate.schema.ConversionVersion;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.TableDefinition;
 import io.quorate.schema.codec.RowConverter;
-import io.quorate.sql.stored.TableExpressions;
 import io.quorate.store.RowSizeMeter;
 import io.quorate.store.catalog.Catalog;
 import io.quorate.store.payload.PayloadKind;
@@ -36,9 +36,6 @@ import org.jspecify.annotations.Nullable;
 public final class WriteSizeEstimator {
     /** Bounds the meters of dropped tables. */
     private static final int MAX_IDLE_METER_COUNT = 1024;
-
-    /** The index columns and the primary key, each at its limit. */
-    private static final int MAX_KEY_BYTES = 2 * 3072;
 
     private final Supplier<Catalog> catalog;
     private final LongFunction<Optional<Migration>> queueHeadFinder;
@@ -98,9 +95,6 @@ public final class WriteSizeEstimator {
         final TableDefinition table;
         final @Nullable MigrationPlan plan;
         private final RowSizeMeter sourceMeter;
-        /** The indexes of a build that are charged by the size of the source row. */
-        private final int unmeasuredIndexCount;
-
         private final @Nullable RowSizeMeter buildMeter;
         private final @Nullable RowConverter converter;
 
@@ -108,16 +102,17 @@ public final class WriteSizeEstimator {
             this.table = table;
             this.plan = plan;
             sourceMeter = new RowSizeMeter(table, table.indexes());
-            boolean hasBuild = plan != null && plan.source().equals(table);
-            // Expressions can take any time, and a commit may run on an event loop.
-            boolean hasExpressions = plan != null && TableExpressions.findFor(plan.target()) != null;
-            unmeasuredIndexCount = plan != null && hasBuild && hasExpressions
-                    ? plan.listBuiltIndexes().size()
-                    : 0;
-            if (plan != null && hasBuild && !hasExpressions) {
+            if (plan != null && plan.source().equals(table)) {
                 buildMeter = new RowSizeMeter(plan.target(), plan.listBuiltIndexes());
                 converter = plan.getMethod() == MigrationPlan.Method.REWRITE
-                        ? new RowConverter(table, plan.target(), zone)
+                        ? new RowConverter(
+                                table,
+                                plan.target(),
+                                zone,
+                                ConversionVersion.LATEST,
+                                (target, expressions, _) ->
+                                        new PlaceholderEvaluator(target, expressions.generatedColumns()),
+                                null)
                         : null;
             } else {
                 buildMeter = null;
@@ -126,18 +121,10 @@ public final class WriteSizeEstimator {
         }
 
         long measureChange(RowChange change) {
-            long byteCount = sourceMeter.measureChange(change.before(), change.after())
-                    + estimateUnmeasuredBytes(change.before())
-                    + estimateUnmeasuredBytes(change.after());
+            long byteCount = sourceMeter.measureChange(change.before(), change.after());
             return buildMeter == null
                     ? byteCount
                     : byteCount + buildMeter.measureChange(convertRow(change.before()), convertRow(change.after()));
-        }
-
-        private long estimateUnmeasuredBytes(byte @Nullable [] image) {
-            return image == null || unmeasuredIndexCount == 0
-                    ? 0
-                    : image.length + (long) unmeasuredIndexCount * Math.min(image.length, MAX_KEY_BYTES);
         }
 
         /** A row that does not fit the new layout has no entries in the build. */

@@ -32,9 +32,10 @@ final class RowCompletion {
             TableDefinition target,
             RowExpressions expressions,
             ConversionVersion version,
+            ExpressionCompiler compiler,
             @Nullable Consumer<ValueChange> changeHandler) {
         this.changeHandler = changeHandler;
-        evaluator = ExpressionCompiler.INSTANCE.compileExpressions(target, expressions, version);
+        evaluator = compiler.compileExpressions(target, expressions, version);
         codec = new RowCodec(target);
         operandPositions = new boolean[target.columns().size()];
         for (int position = 0; position < operandPositions.length; position++) {

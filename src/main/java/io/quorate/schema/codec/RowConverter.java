@@ -5,6 +5,7 @@ import io.quorate.schema.Column;
 import io.quorate.schema.ColumnChange;
 import io.quorate.schema.ConversionVersion;
 import io.quorate.schema.ErrorCode;
+import io.quorate.schema.ExpressionCompiler;
 import io.quorate.schema.RowExpressions;
 import io.quorate.schema.RowIdColumn;
 import io.quorate.schema.RowNumberColumn;
@@ -112,13 +113,25 @@ public final class RowConverter {
             ZoneId zone,
             ConversionVersion version,
             @Nullable Consumer<ValueChange> changeHandler) {
+        this(source, target, zone, version, ExpressionCompiler.INSTANCE, changeHandler);
+    }
+
+    /** {@code compiler} provides the values of the generated columns, and checks the constraints. */
+    public RowConverter(
+            TableDefinition source,
+            TableDefinition target,
+            ZoneId zone,
+            ConversionVersion version,
+            ExpressionCompiler compiler,
+            @Nullable Consumer<ValueChange> changeHandler) {
         this.zone = zone;
         this.version = version;
         this.changeHandler = changeHandler;
         row = new ParsedRow(source, RowCodec.countFields(source.columns()));
         RowExpressions expressions = RowExpressions.ofChange(source, target, version);
-        completion =
-                expressions.isEmpty() ? null : new RowCompletion(source, target, expressions, version, changeHandler);
+        completion = expressions.isEmpty()
+                ? null
+                : new RowCompletion(source, target, expressions, version, compiler, changeHandler);
         List<Step> planned = new ArrayList<>();
         int fieldCount = RowCodec.countFields(target.columns());
         for (int id = 0; id < fieldCount; id++) {

@@ -7,9 +7,13 @@ import io.quorate.migration.Migration;
 import io.quorate.migration.MigrationPlan;
 import io.quorate.migration.MigrationSpec;
 import io.quorate.migration.Stage;
+import io.quorate.schema.ByteWriter;
 import io.quorate.schema.CheckConstraint;
 import io.quorate.schema.StoredExpression;
 import io.quorate.schema.TableDefinition;
+import io.quorate.schema.codec.RowConverter;
+import io.quorate.sql.ddl.DdlParser;
+import io.quorate.store.RowSizeMeter;
 import io.quorate.store.StoreFixture;
 import io.quorate.store.payload.WriteEntryBuilder;
 import java.nio.file.Path;
@@ -20,6 +24,8 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class WriteSizeEstimatorTest {
     private static final CheckConstraint CHECK =
@@ -43,6 +49,34 @@ class WriteSizeEstimatorTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            ADD h CHAR(128) AS (SHA2(CONCAT(id, '-'), 512)) STORED, ADD KEY (h)                       | 1.1
+            ADD h LONGTEXT AS (REPEAT(label, 400)) STORED, ADD KEY (h(700))                           | 2
+            ADD j JSON AS (CONCAT('"', REPEAT(label, 400), '"')) STORED                               | 2
+            ADD a DECIMAL(30,5) AS (id), ADD b DOUBLE AS (id), ADD c ENUM('label') AS (label), ADD KEY (a, b, c) | 4
+            ADD s VARCHAR(99) DEFAULT 'a default that is much longer than the row', ADD KEY (s), ADD CHECK (id > 0) | 1
+            """)
+    void chargesABuildForTheValuesThatItAdds(String clauses, double maxRatio, @TempDir Path directory) {
+        try (StoreFixture fixture = new StoreFixture(directory)) {
+            TableDefinition source = fixture.getTable();
+            TableDefinition target = DdlParser.parseAlterTable("ALTER TABLE items " + clauses, "shop")
+                    .planChange(source, Instant.EPOCH, ZoneOffset.UTC)
+                    .target()
+                    .assignKeyspaceIds(new AtomicLong(100)::getAndIncrement);
+            byte[] row = fixture.encodeRow(1, 1, "label");
+            ByteWriter converted = new ByteWriter();
+            new RowConverter(source, target, ZoneOffset.UTC).convertRow(row, 0, row.length, converted);
+            long expectedBytes = new RowSizeMeter(source, source.indexes()).measureChange(null, row)
+                    + new RowSizeMeter(target, target.indexes()).measureChange(null, converted.toByteArray());
+            WriteSizeEstimator estimator = new WriteSizeEstimator(
+                    fixture.getStore()::getCatalog, _ -> Optional.of(createRunningMigration(source, target)));
+
+            assertThat((double) estimator.estimateTableBytes(encodeInsert(fixture, 1)) / expectedBytes)
+                    .isBetween(1.0, maxRatio);
+        }
+    }
+
     private static byte[] encodeInsert(StoreFixture fixture, long category) {
         WriteEntryBuilder builder = fixture.startWrite(0);
         builder.addRowChange(null, fixture.encodeRow(1, category, "label"));
@@ -55,6 +89,10 @@ class WriteSizeEstimatorTest {
                 .withIndexes(source.indexes().stream()
                         .map(index -> index.withKeyspaceId(keyspaceIds.incrementAndGet()))
                         .toList());
+        return createRunningMigration(source, target);
+    }
+
+    private static Migration createRunningMigration(TableDefinition source, TableDefinition target) {
         MigrationSpec spec = new MigrationSpec(
                 "m1",
                 source.id(),
