@@ -2,7 +2,6 @@ package io.quorate.migration;
 
 import io.quorate.schema.KeyEffect;
 import io.quorate.schema.TableChange;
-import io.quorate.store.Cursor;
 import io.quorate.store.Keyspace;
 import io.quorate.store.ReadView;
 import io.quorate.store.Store;
@@ -35,7 +34,7 @@ public record BuildEstimate(
         this(rowCount, builtBytes, runBytes, 0, 0, workTime);
     }
 
-    /** Estimates from the size of the source table and from the conversion of its first rows. */
+    /** Estimates from the size of the source table and from the conversion of some of its rows. */
     public static BuildEstimate estimateBuild(Store store, MigrationPlan plan, ZoneId zone) {
         try (ReadView view = store.openLatestView()) {
             if (!view.canRead(plan.source())) {
@@ -47,17 +46,15 @@ public record BuildEstimate(
                 return new BuildEstimate(rowCount, 0, 0, Duration.ZERO);
             }
             long sourceBytes = rows.estimateBytes();
-            try (Cursor cursor = view.openCursor(rows, null, null, false)) {
-                SpaceEstimator.Sizes sizes =
-                        new SpaceEstimator(plan, zone, cursor).estimateSizes(rowCount, sourceBytes);
-                return new BuildEstimate(
-                        rowCount,
-                        sizes.builtBytes(),
-                        sizes.runBytes(),
-                        sizes.deltaBytesPerChange(),
-                        0,
-                        estimateWorkTime(plan, rowCount, sourceBytes, sizes.builtBytes()));
-            }
+            SpaceEstimator.Sizes sizes =
+                    new SpaceEstimator(plan, zone, view, rows).estimateSizes(rowCount, sourceBytes);
+            return new BuildEstimate(
+                    rowCount,
+                    sizes.builtBytes(),
+                    sizes.runBytes(),
+                    sizes.deltaBytesPerChange(),
+                    0,
+                    estimateWorkTime(plan, rowCount, sourceBytes, sizes.builtBytes()));
         }
     }
 

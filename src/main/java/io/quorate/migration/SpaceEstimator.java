@@ -7,14 +7,13 @@ import io.quorate.schema.SqlException;
 import io.quorate.schema.TableChange;
 import io.quorate.schema.codec.IndexKeyEncoder;
 import io.quorate.schema.codec.RowConverter;
-import io.quorate.store.Cursor;
+import io.quorate.store.Keyspace;
+import io.quorate.store.ReadView;
 import java.time.ZoneId;
 import java.util.DoubleSummaryStatistics;
 
-/** Estimates the sizes of a build's files from the conversion of the source table's first rows. */
+/** Estimates the sizes of a build's files from the conversion of a {@link RowSample}. */
 final class SpaceEstimator {
-    private static final int SAMPLE_ROW_COUNT = 64;
-
     /** The lengths and key trailer of an entry in a table file, less the key prefix that it typically omits. */
     private static final int ENTRY_OVERHEAD_BYTES = 8;
 
@@ -26,21 +25,20 @@ final class SpaceEstimator {
 
     private final MigrationPlan plan;
 
-    // Sums over the sampled rows that fit the target layout.
-    private final long[] keyBytesByIndex;
-    private long sourceKeyBytes;
-    private long sourceRowBytes;
-    private long convertedRowBytes;
-    private int sampledRowCount;
+    // Weighted sums over the sampled rows that fit the target layout.
+    private final double[] keyBytesByIndex;
+    private double sourceKeyBytes;
+    private double sourceRowBytes;
+    private double convertedRowBytes;
+    private double sampledRowCount;
 
-    SpaceEstimator(MigrationPlan plan, ZoneId zone, Cursor sourceRows) {
+    SpaceEstimator(MigrationPlan plan, ZoneId zone, ReadView view, Keyspace sourceRows) {
         this.plan = plan;
-        keyBytesByIndex = new long[plan.target().indexes().size()];
+        keyBytesByIndex = new double[plan.target().indexes().size()];
         RowConverter converter = new RowConverter(plan.source(), plan.target(), zone);
         IndexKeyEncoder keyEncoder = new IndexKeyEncoder(plan.target());
-        for (int i = 0; i < SAMPLE_ROW_COUNT && sourceRows.next(); i++) {
-            sampleRow(sourceRows, converter, keyEncoder);
-        }
+        RowSample.visitRows(
+                view, sourceRows, (keyBytes, row, weight) -> sampleRow(keyBytes, row, weight, converter, keyEncoder));
     }
 
     /** {@code sourceFileBytes} is the stored size of the source's {@code rowCount} rows. */
@@ -81,24 +79,24 @@ final class SpaceEstimator {
         return (double) (keyBytesByIndex[0] + convertedRowBytes) / (sourceKeyBytes + sourceRowBytes);
     }
 
-    private void sampleRow(Cursor source, RowConverter converter, IndexKeyEncoder keyEncoder) {
-        byte[] row = source.getValue();
+    private void sampleRow(
+            int keyBytes, byte[] row, double weight, RowConverter converter, IndexKeyEncoder keyEncoder) {
         ByteWriter converted = new ByteWriter();
         try {
             converter.convertRow(row, 0, row.length, converted);
         } catch (SqlException conflict) {
             return;
         }
-        sampledRowCount++;
-        sourceKeyBytes += source.getKey().length;
-        sourceRowBytes += row.length;
-        convertedRowBytes += converted.length();
+        sampledRowCount += weight;
+        sourceKeyBytes += weight * keyBytes;
+        sourceRowBytes += weight * row.length;
+        convertedRowBytes += weight * converted.length();
         keyEncoder.setRow(converted.array(), 0, converted.length());
         ByteWriter key = new ByteWriter();
         for (int indexNumber = 0; indexNumber < keyBytesByIndex.length; indexNumber++) {
             key.reset();
             keyEncoder.appendKey(indexNumber, key);
-            keyBytesByIndex[indexNumber] += key.length();
+            keyBytesByIndex[indexNumber] += weight * key.length();
         }
     }
 }

@@ -8,16 +8,21 @@ import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.TableChange;
 import io.quorate.schema.TableDefinition;
 import io.quorate.store.StoreFixture;
+import io.quorate.store.payload.WriteEntryBuilder;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.ZoneOffset;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.UUID;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class BuildEstimateTest {
     @Test
@@ -98,6 +103,35 @@ class BuildEstimateTest {
                     .isBetween(20 * estimate.builtBytes(), 30 * estimate.builtBytes());
             rates.takeSampleIfDue(SECONDS.toNanos(6));
             assertThat(rates.getRate(table, SECONDS.toNanos(7))).isEqualTo(new TableWriteRates.Rate(0, 0));
+        }
+    }
+
+    /** Of 50,000 rows, every {@code step}th from {@code firstId} to {@code endId} has a label of 80 characters. */
+    @ParameterizedTest
+    @CsvSource({"100, 50000, 1", "0, 49900, 1", "0, 100, 1", "45000, 50000, 1", "0, 5000, 1", "0, 50000, 2"})
+    void estimatesAnIndexOnUnevenlyDistributedValues(int firstId, int endId, int step, @TempDir Path directory) {
+        try (StoreFixture fixture = new StoreFixture(directory)) {
+            Random random = new Random(1);
+            WriteEntryBuilder entry = fixture.startWrite(0);
+            long expectedBytes = 0;
+            for (int id = 0; id < 50_000; id++) {
+                byte[] label = new byte[id >= firstId && id < endId && id % step == 0 ? 40 : 0];
+                random.nextBytes(label);
+                entry.addRowChange(null, fixture.encodeRow(id, 0, HexFormat.of().formatHex(label)));
+                expectedBytes += 14 + 2L * label.length;
+            }
+            fixture.applyPayload(entry.build(null));
+            fixture.getStore().flush();
+            TableDefinition table = fixture.getTable();
+            IndexDefinition index = new IndexDefinition(
+                    IndexDefinition.UNASSIGNED,
+                    "added",
+                    false,
+                    List.of(table.columns().getLast().id()));
+
+            BuildEstimate estimate = estimateChange(fixture, table.withIndexes(List.of(table.primaryKey(), index)));
+
+            assertThat((double) estimate.builtBytes() / expectedBytes).isBetween(0.7, 1.4);
         }
     }
 
