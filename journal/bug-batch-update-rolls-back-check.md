@@ -24,7 +24,7 @@ ready, and `BuildTaskExecutor` holds its other tasks. A restart or a snapshot co
 deleted meanwhile, because an earlier release would ignore the queue; a restart in that time starts the build again.
 
 Three updates of 1,000 costly rows, with a restart of a replica, discarded no build, and delayed an insert into another table by at most 2.1 s on an overloaded machine.
-Writers whose transactions each cost more than the 10 s of a reply's delay can keep the queue filled, and the migration then waits for them.
+Writers could [keep the queue filled](bug-deferred-queue-never-drains.md) at first.
 With 30% of all changes deferred by a temporary patch that also slowed the steps, 146 of 147 property and migration tests passed. One timed out, and passed without the slowdown.
 
 **Tests.** `EvaluationBudgetTest.defersRestOfCostlyEntry` replaces the expected failure.

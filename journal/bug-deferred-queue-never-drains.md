@@ -1,4 +1,4 @@
-# Small writes kept a build's deferred queue growing
+# Writes kept a build's deferred queue growing
 
 **Found** by a model that tested [the deferral of costly changes](bug-batch-update-rolls-back-check.md), which introduced it.
 
@@ -6,16 +6,21 @@
 
 **Cause.** Every change joins a queue that is not empty. That is cheaper than evaluating it, so nothing limited the writers, while a step recorded changes for only 10 ms.
 
-**Fix.** `DrainBudget` extends a step until it has recorded two changes for each one that a later entry added, up to 1 s of processor time or 16 MiB.
-The time that those changes need beyond one step delays the replies to the table's commits, by at most 10 s. No format changes.
-The tester's migration now completes within about 3 s under load, with one writer and with four.
+**Fix.** `DrainBudget` extends a step until it has recorded two changes for each one that a small entry added, up to 1 s of processor time or 16 MiB.
+While one step does not suffice for those, replies to the table's commits wait.
 
-**Failed attempt.** Counting every drained image in `WritePacer` learned the cost too late: after repeated updates of all rows, the migration had not ended 60 s after the last one.
+That left large transactions, which each exceed their entry's budget. The primary now answers one only after the queue is empty, and after a pause as long as the queue
+had existed, plus 1 s. In that pause the build advances, slower replicas finish their queues, and the cut-over runs. Its end, a cancellation or a step-down answers at once.
+A session has one commit in progress, so the primary's queue holds at most one large transaction of each. No format changes.
 
-**Cost.** While the queue drains, a write takes twice its evaluation time from apply, which other tables share.
+Two clients repeatedly updated 10,000 rows each, on an overloaded machine. Before, the migration had not ended 64 s after `complete`; now it took 6 s.
+A whole build beside updates of all 20,000 rows took 50 s.
 
-**Open.** Transactions that each exceed their entry's budget, and follow each other without a pause, still keep the cut-over from starting. With one client
-that updated all 20,000 rows for 46 s, the migration ended only 2 s after the last write. Before the deferral such a load rolled it back.
-Delaying replies by the whole queue was not tried, because one large transaction would then delay every small one by seconds. `becomesReadyBetweenRepeatedCostlyEntries` is the expected failure. No test covers the delay of replies.
+**Failed attempts.** Counting every drained image in `WritePacer` learned the cost too late. A delay that is estimated before the commit, and limited to 10 s, never
+let the queue of several writers empty, and delayed small transactions as much as large ones.
 
-**Test.** `EvaluationBudgetTest.drainsDeferredChangesWhileSmallEntriesContinue` failed without the fix.
+**Cost.** A large transaction takes about twice its evaluation time, or that of all concurrent ones. While a build evaluates expressions, a commit of several rows is answered only after its apply.
+
+**Limit.** Only the primary slows writers. The queue of a replica of less than half its speed can grow until the cut-over leaves it out, or low disk space deletes its build.
+
+**Tests.** `EvaluationBudgetTest.drainsDeferredChangesWhileSmallEntriesContinue` and `becomesReadyBeforeTheWriterOfACostlyEntryIsAnswered`, `DrainBudgetTest` and `ReplyDelayTest`.

@@ -7,5 +7,6 @@
 **Cause.** A ready build of an ended migration counted as catching up, although its node only waits for apply and gains nothing from a grace period.
 
 **Fix.** `Report.isCatchingUpWith` ignores ready builds. The tester's migrations take 0.15 to 0.38 s, and a replica that missed 60 of them still caught up while more followed.
+A delay of the start has since replaced that grace period.
 
 **Test.** The `READY` case of `MigrationMessageTest.countsOnlyAWorkingBuildOfAnEndedMigrationAsCatchingUp` failed without the fix.

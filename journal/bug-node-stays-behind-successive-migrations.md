@@ -10,13 +10,18 @@
   one after its installation asked for the next. It also assumed 50 MB/s, although every snapshot leaves the node behind by its real duration.
 - A node replays builds no faster than the group ran them, and one that had not reached a build got no grace period for it. So it never gained.
 
-**Fix.** The series starts again when a snapshot ends, and may take twice as long as that snapshot did. A node that reports a build of an ended migration gets the whole
-grace period of the next cut-over. No format or message changes. Waiting until it has caught up was rejected, because one lagging replica may delay a migration only briefly.
+**Fix.** The series starts again when a snapshot ends, and may take twice as long as that snapshot did. While a node advances through builds of ended migrations
+(`CatchUpTracker`), the next build starts up to 2 s later. No format or message changes. Waiting until it has caught up was rejected, because one lagging replica may delay a migration only briefly.
 
-**Cost.** While a node replays builds, each migration takes up to 2 s or 5% longer, at most 60 s. Nothing waits for a node that has no builds, as during its first transfer.
-A node that builds more slowly without pacing than the others do with pacing and that period still catches up only in a pause.
+Some wait is necessary. If builds follow each other without a pause, a node that builds as fast as the others keeps its distance, and a snapshot leaves it behind by its own duration.
 
-**Runs.** Four sessions repeated `ALTER TABLE ... FORCE` on tables of 1,000 to 30,000 rows. A replica lost its log, and was paused for 10 s in each snapshot, on an overloaded machine.
+**Failed attempt.** The first fix gave such a node the whole grace period of the next cut-over, up to 60 s, even if its build was paused or blocked. That broke the promise that a cut-over does not
+wait for a node that cannot finish in time.
+
+**Cost.** While a node replays builds, each migration with a build takes up to 2 s longer. Nothing waits for a node that has no builds, as during its first transfer, or whose builds have not advanced for 2 s.
+A node that builds more slowly without pacing than the others do with pacing and that delay still catches up only in a pause.
+
+**Runs** of the first fix. Four sessions repeated `ALTER TABLE ... FORCE` on tables of 1,000 to 30,000 rows. A replica lost its log, and was paused for 10 s in each snapshot, on an overloaded machine.
 
 | | Seconds until it served reads | Snapshots installed |
 |---|---|---|
@@ -28,5 +33,6 @@ In the last 10 s of those runs it was left out of all 62 cut-overs before, and o
 
 The first script paused every restarted download too, so that even its control never finished. Without a pause, and with 0.5 s between migrations, the old code needed only 3 and 9 s.
 
-**Tests.** `LeftOutRecoveryTest.requestsNoFurtherSnapshotDuringATransferOrTheReplayOfItsCutOvers` and `CutOverDeciderTest.grantsWholeGracePeriodToNodeThatBuildsForAnEarlierCutOver`
-failed without their parts of the fix.
+**Tests.** `LeftOutRecoveryTest.requestsNoFurtherSnapshotDuringATransferOrTheReplayOfItsCutOvers`
+failed without its part of the fix.
+`CatchUpTrackerTest` checks which nodes delay a start.
