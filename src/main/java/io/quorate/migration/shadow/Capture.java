@@ -14,12 +14,16 @@ import io.quorate.store.ReadView;
 import io.quorate.store.ReplyBarrier;
 import io.quorate.store.Store;
 import io.quorate.store.bulk.BulkReader;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -35,6 +39,9 @@ final class Capture implements CaptureHook {
 
     /** Bounds the checks that a confirmation of readiness makes. It covers the bulk writes between two steps. */
     static final int MAX_READY_BACKLOG = 16 * MAX_CHECKS_PER_STEP;
+
+    private static final long MAX_REDUCTION_PROCESSOR_NANOS =
+            Duration.ofSeconds(1).toNanos();
 
     private final BuildEnvironment environment;
     private final ShadowKeyspaces keyspaces;
@@ -389,15 +396,22 @@ final class Capture implements CaptureHook {
     /** Returns true only if no suspect holds at the applied index. The batch must be written, and is afterwards. */
     boolean confirmNoConflicts(Batch batch) {
         if (conflictCount == 0 && conflicts.getQueuedCount() <= MAX_READY_BACKLOG) {
-            reduceBacklog(0, batch);
+            checkSuspectsWhile(() -> getBacklog() > 0, batch);
         }
         return conflicts.isEmpty();
     }
 
-    /** Checks suspects until at most {@code maxBacklog} remain, or one is a conflict. The batch must be written. */
+    /** Checks suspects for a bounded time, until at most {@code maxBacklog} remain or one is a conflict. The batch must be written. */
     void reduceBacklog(long maxBacklog, Batch batch) {
-        while (canCheckSuspects() && failure == null && conflictCount == 0 && getBacklog() > maxBacklog) {
+        ThreadMXBean clock = ManagementFactory.getThreadMXBean();
+        long endNanos = clock.getCurrentThreadCpuTime() + MAX_REDUCTION_PROCESSOR_NANOS;
+        checkSuspectsWhile(() -> getBacklog() > maxBacklog && clock.getCurrentThreadCpuTime() < endNanos, batch);
+    }
+
+    private void checkSuspectsWhile(BooleanSupplier condition, Batch batch) {
+        while (canCheckSuspects() && failure == null && conflictCount == 0 && condition.getAsBoolean()) {
             checkOldestSuspects(batch);
+            applier.recordProgress();
         }
     }
 

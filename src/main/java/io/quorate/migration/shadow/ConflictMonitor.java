@@ -3,7 +3,10 @@ package io.quorate.migration.shadow;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.quorate.store.ReadView;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.Gatherers;
@@ -112,13 +115,26 @@ final class ConflictMonitor implements AutoCloseable {
             elements = queue.listOldest(view, Capture.MAX_CHECKS_PER_STEP);
         }
         if (!elements.isEmpty()) {
+            List<SuspectQueue.Element> distinct = removeRepetitions(elements);
             List<SuspectQueue.Element> remaining = elements.size() < Capture.MAX_CHECKS_PER_STEP
-                    ? filterSuspects(elements)
-                    : filterInParallel(elements);
+                    ? filterSuspects(distinct)
+                    : filterInParallel(distinct);
             environment.runOnApplyThread(batch ->
                     capture.checkQueued(queue, remaining, elements.getLast().position() + 1, batch));
         }
         return elements.size() == Capture.MAX_CHECKS_PER_STEP;
+    }
+
+    /** Keeps the last of equal suspects, because apply may have dismissed an earlier one before the last was queued. */
+    private static List<SuspectQueue.Element> removeRepetitions(List<SuspectQueue.Element> elements) {
+        Set<Suspect> suspects = new HashSet<>();
+        List<SuspectQueue.Element> distinct = new ArrayList<>();
+        for (SuspectQueue.Element element : elements.reversed()) {
+            if (suspects.add(element.suspect())) {
+                distinct.add(element);
+            }
+        }
+        return distinct.reversed();
     }
 
     /** Lets the seeks of a backlog overlap, which one thread cannot clear if they go to the disk. */

@@ -7,8 +7,10 @@ import io.quorate.store.PendingCheck;
 import io.quorate.store.ReadView;
 import io.quorate.store.Store;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedSet;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ConflictSet {
     private static final byte[] EMPTY_VALUE = {};
+    private static final int MAX_CHECKED_SUSPECT_COUNT = 2048;
 
     private final Store store;
     private final ShadowLayout layout;
@@ -36,6 +39,12 @@ final class ConflictSet {
 
     /** The suspects that were conflicts at their last check, least recently checked first. */
     private final SequencedSet<Suspect> confirmed = new LinkedHashSet<>();
+
+    /**
+     * The end position of a suspect's queue at its last check, which also settled the equal suspects before that position.
+     * Each of n rows with one value queues a suspect, whose check can pass the tombstones of all n.
+     */
+    private final Map<Suspect, Long> checkedPositions = new HashMap<>();
 
     ConflictSet(Store store, ShadowLayout layout, ShadowKeyspaces keyspaces, WriteVerifier verifier, int capacity) {
         this.verifier = verifier;
@@ -75,7 +84,9 @@ final class ConflictSet {
                     return !hasConfirmed
                             && readers.stream()
                                     .flatMap(reader -> reader.apply(view).stream())
-                                    .noneMatch(element -> viewChecker.makesTableInvalid(element.suspect(), view));
+                                    .map(SuspectQueue.Element::suspect)
+                                    .distinct()
+                                    .noneMatch(suspect -> viewChecker.makesTableInvalid(suspect, view));
                 });
     }
 
@@ -98,6 +109,10 @@ final class ConflictSet {
     /** Checks those of {@code elements} that are still queued, and dismisses the others before {@code endPosition}. */
     void checkQueued(
             SuspectQueue queue, List<SuspectQueue.Element> elements, long endPosition, BuildState state, Batch batch) {
+        long queueEndPosition = queue.getHeadPosition() + queue.getLength();
+        if (checkedPositions.size() > MAX_CHECKED_SUSPECT_COUNT) {
+            checkedPositions.clear();
+        }
         try (ReadView view = store.openLatestView()) {
             for (SuspectQueue.Element element : elements) {
                 Suspect suspect = element.suspect();
@@ -105,9 +120,12 @@ final class ConflictSet {
                     queue.removeBefore(element.position(), batch);
                     return;
                 }
-                if (element.position() >= queue.getHeadPosition()
-                        && checkSuspect(suspect, state, view, batch) != null
-                        && confirmed.add(suspect)) {
+                if (element.position()
+                        < Math.max(queue.getHeadPosition(), checkedPositions.getOrDefault(suspect, 0L))) {
+                    continue;
+                }
+                checkedPositions.put(suspect, queueEndPosition);
+                if (checkSuspect(suspect, state, view, batch) != null && confirmed.add(suspect)) {
                     batch.put(keyspace, suspect.encode(), EMPTY_VALUE);
                 }
             }
