@@ -10,6 +10,11 @@ Models that tested migrations listed suspicions from the code, and one that revi
 | A file of a shadow table is damaged after its verification | No wrong answer. In `ShadowDamageIT` the node never returns a wrong row, and is repaired with a snapshot. Nothing reads those files again before the cut-over, so damage on every node would be found only after it. |
 | A switchover between releases while a node is left out | None found. `RollingUpgradeIT` now makes one in each direction under load, right after a cut-over that left out a node of the old and then of the new release. |
 | Over 10,000 conflicts; I/O errors or low disk space in a build; a build of 0.1.0 | Not run at that size. `ShadowBuilderPropertyTest` fills the conflict set with a limit of 3; `ShadowBuilderTest`, `MigrationDiskSpaceIT` and `RollingUpgradeIT` cover the others. |
+| The deferred queue has no size limit | [Fixed](bug-deferred-queue-never-drains.md). |
+| The latency of other tables while that queue drains | The median stayed below 30 ms on an overloaded machine. The maximum was 6 to 11 s, against 4 to 8 s beside large transactions without a queue. |
+| A backup during a deferral | It verified and restored correctly, but holds the queue: 106 MB for a table of 1 MB. |
+| A replica with a paused or blocked build of an ended migration gets every grace period | [Fixed](bug-node-stays-behind-successive-migrations.md). |
+| Repeated large transactions under a new unique key keep a majority from being ready | Not reproduced. Four runs with 20,000 to 100,000 rows in each transaction completed under load within 34 s, although in three the memory limit refused some transactions. |
 | `KeyspaceMover` logs errors during a snapshot's installation; a script does not end on release 0.1.0 | Not examined. Neither suggests lost data or a wrong answer in this release. |
 
 Settled by earlier fixes, as their files and the code show, and not run again:
@@ -25,10 +30,13 @@ Settled by earlier fixes, as their files and the code show, and not run again:
 
 Not tried, from a model that tested [deferred changes](bug-batch-update-rolls-back-check.md) and other late fixes, and from the one that fixed its finds:
 
-- The deferred queue has no size limit: many writers of large transactions, or a nearly full disk. [One such writer delays the cut-over](bug-deferred-queue-never-drains.md).
-- The latency of other tables while that queue drains.
-- Backups during a deferral, and read transactions that span one and the cut-over.
+- Read transactions that span a deferral and the cut-over.
 - Below group version 3, a restart during a deferral discards the build, as `EvaluationBudgetTest` asserts.
 - A cut-over with slow commits, and a failed primary whose blocked replicas are all drained.
-- A lagging replica whose build of an ended migration is paused or blocked by conflicts may still get every grace period.
 - Commit 2682ab13 (Flush the tables after 10 s of apply time): the replay time. By reading, its flush adds no risk on a full disk: such a node already flushes every 2 s through the same path, and a failure is only logged.
+
+Not tried, from a model that tested the core:
+
+- Under continuous migrations, 3 of 5 backups timed out, and a left-out replica started three snapshots in 90 s and installed none.
+- A running build task checks no disk space, and a numbering repeats error 1021 without a limit.
+- A ready build counts as unfinished during a replay or a deferral, so low disk space can delete it.

@@ -47,7 +47,7 @@ From the code only: a slow name lookup of a dead non-member may block a router's
 
 ## Open leads from the tests of 445575f
 
-- Repeated large transactions under a new unique key might keep a majority from being ready, and over 10,000 conflicts are untested.
+- Over 10,000 conflicts are untested.
 - Two recoveries rank statuses of different instants, so both might retire.
 - After a restore to a time before a rollout and its revert, later rollouts wait behind the revert.
 - Untested: lost unsynced writes, several routers at once, and P4's bound with slow disks.
