@@ -122,10 +122,12 @@ class EvaluationBudgetTest {
             TestNode node = scenario.node;
             waitForBuild(scenario);
 
-            CompletableFuture<ShadowProgress.Phase> phaseAtReply = node.submit(_ -> {
-                        int rowCount = applyInsertionsUntilDeferral(scenario);
-                        return awaitReply(node, rowCount)
-                                .thenApply(_ -> node.getBuilder().getProgress().phase());
+            CompletableFuture<ShadowProgress.Phase> phaseAtReply = new CompletableFuture<>();
+            node.submit(_ -> {
+                        var _ = awaitReply(node, applyInsertionsUntilDeferral(scenario))
+                                .thenRun(() -> phaseAtReply.complete(
+                                        node.getBuilder().getProgress().phase()));
+                        return true;
                     })
                     .join();
             scenario.waitUntil(phaseAtReply::isDone);
