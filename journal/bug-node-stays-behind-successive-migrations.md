@@ -32,7 +32,7 @@ A node that builds more slowly without pacing than the others do with pacing and
 In the last 10 s of those runs it was left out of all 62 cut-overs before, and of 8 of 8, 1 of 11 and 0 of 16 after. Why one run still left it out was not examined.
 
 On a machine with eight runnable threads for each core, one simultaneous run of each fix served reads after 130 s with the grace period and 119 s with the delayed start.
-Afterwards the node was left out of 2 of 11 and of 7 of 9 cut-overs.
+Afterwards the node was left out of 2 of 11 and of 7 of 9 cut-overs. A later run of the delayed start took 33 s, and left it out of 0 of 21.
 
 The first script paused every restarted download too, so that even its control never finished. Without a pause, and with 0.5 s between migrations, the old code needed only 3 and 9 s.
 
