@@ -28,4 +28,8 @@ public record ResultColumn(
     public static ResultColumn of(String name, ColumnType type) {
         return new ResultColumn(name, type, true, null);
     }
+
+    public ResultColumn withName(String newName) {
+        return new ResultColumn(newName, type, nullable, origin);
+    }
 }

@@ -33,4 +33,13 @@ class PreparedShowTest extends EngineTestBase {
     void reportsColumnCountOfMysql(String statement, int expectedColumnCount) {
         assertThat(first.prepare(statement).getColumns()).hasSize(expectedColumnCount);
     }
+
+    /** mysql-connector-python returns bytes for a column whose only flag is BINARY. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"SHOW TABLES", "SHOW DATABASES", "SELECT TABLE_SCHEMA, TABLE_NAME FROM information_schema.tables"
+            })
+    void reportsNamesAsNotNull(String statement) {
+        assertThat(first.prepare(statement).getColumns()).isNotEmpty().noneMatch(ResultColumn::nullable);
+    }
 }

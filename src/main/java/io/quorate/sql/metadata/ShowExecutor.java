@@ -262,7 +262,7 @@ final class ShowExecutor {
     private RowSet appendPatternToLabel(RowSet result, String label) {
         String suffix = pattern == null ? "" : " (" + pattern + ")";
         List<ResultColumn> columns = new ArrayList<>(result.columns());
-        columns.set(0, ResultColumn.of(label + suffix, columns.getFirst().type()));
+        columns.set(0, columns.getFirst().withName(label + suffix));
         return new RowSet(columns, result.rows());
     }
 

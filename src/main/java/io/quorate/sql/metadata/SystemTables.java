@@ -65,18 +65,17 @@ final class SystemTables {
             List<String> names = List.of(column.split(":"));
             String sourceName = names.getLast().toUpperCase(Locale.ROOT);
             sourceNames.add(sourceName);
-            columns.add(ResultColumn.of(
-                    names.getFirst(),
-                    source.columns()
-                            .get(source.listColumnNames().indexOf(sourceName))
-                            .type()));
+            columns.add(source.columns()
+                    .get(source.listColumnNames().indexOf(sourceName))
+                    .withName(names.getFirst()));
         }
         return new Projection(source, sourceNames, columns);
     }
 
     private static ResultColumn parseColumn(String definition) {
         String[] parts = (definition + ":").split(":", -1);
-        return ResultColumn.of(parts[0], requireNonNull(TYPES.get(parts[1]), definition));
+        boolean nullable = !parts[1].equals("name") || parts[0].startsWith("REFERENCED_");
+        return new ResultColumn(parts[0], requireNonNull(TYPES.get(parts[1]), definition), nullable, null);
     }
 
     private static Map<String, List<String>> loadLists(String resourceName) {
