@@ -3,9 +3,9 @@ package io.quorate.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.quorate.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Edge cases of prepared statements. The expected replies are those of MySQL 8.4. */
@@ -30,8 +30,7 @@ class PreparationTest extends EngineTestBase {
         first.prepare("SELECT * FROM t");
         String warnings = first.execute("SHOW WARNINGS");
 
-        ExpectedFailure.assertStillFails(
-                "bug-rare-statement-differences", () -> assertThat(warnings).doesNotContain("1365"));
+        assertThat(warnings).doesNotContain("1365");
     }
 
     @Test
@@ -41,5 +40,13 @@ class PreparationTest extends EngineTestBase {
         assertThat(first.execute(first.prepare("SELECT id FROM t LIMIT ?, 1"), (Object) null))
                 .isEqualTo("1");
         assertThat(first.execute("SELECT id FROM t LIMIT NULL")).startsWith("error");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"SHOW WARNINGS, Warning|1365", "SELECT @@warning_count, 1"})
+    void keepsWarningsForStatementThatReadsThem(String statement, String expectedPrefix) {
+        first.execute("SELECT 1 / 0");
+
+        assertThat(first.execute(first.prepare(statement))).startsWith(expectedPrefix);
     }
 }

@@ -13,8 +13,10 @@ class RareStatementTest extends EngineTestBase {
     void ignoresTrailingNul() {
         String reply = first.execute("SELECT 1\0");
 
-        ExpectedFailure.assertStillFails(
-                "bug-rare-statement-differences", () -> assertThat(reply).isEqualTo("1"));
+        assertThat(reply).isEqualTo("1");
+        assertThat(first.execute(first.prepare("SELECT 1\0 ;"))).isEqualTo("1");
+        assertThat(first.execute("SELECT 1\0\0")).isEqualTo("error 1064");
+        assertThat(first.execute("\0")).isEqualTo("error 1065");
     }
 
     @ParameterizedTest
@@ -53,9 +55,28 @@ class RareStatementTest extends EngineTestBase {
     }
 
     @Test
+    void takesSnapshotAtQueryOfInformationSchema() {
+        first.executeAll("BEGIN", "SELECT COUNT(*) FROM information_schema.tables");
+        second.executeAll("DELETE FROM t");
+
+        assertThat(first.execute("SELECT COUNT(*) FROM t")).isEqualTo("2");
+    }
+
+    @Test
     void takesSnapshotAtMetadataQuery() {
         first.executeAll("BEGIN");
         assertThat(first.execute("SHOW TABLES")).isEqualTo("t");
+        second.executeAll("DELETE FROM t");
+        String rowCount = first.execute("SELECT COUNT(*) FROM t");
+
+        assertThat(rowCount).isEqualTo("2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"SET autocommit = 0", "BEGIN; DELETE FROM t WHERE 0"})
+    void takesSnapshotAtMetadataQueryThatDoesNotFollowBegin(String statements) {
+        first.executeAll(statements.split("; ", -1));
+        first.executeAll("SHOW TABLES");
         second.executeAll("DELETE FROM t");
         String rowCount = first.execute("SELECT COUNT(*) FROM t");
 

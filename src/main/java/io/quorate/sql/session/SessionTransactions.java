@@ -149,6 +149,17 @@ final class SessionTransactions {
         hasUsedTable = multiStatement || !state.getSettings().isAutocommit();
     }
 
+    boolean hasUsedTable() {
+        return hasUsedTable;
+    }
+
+    /** Takes the snapshot of an open transaction after a confirmed read of the data dictionary. */
+    void openDictionarySnapshot() {
+        if (transaction != null && multiStatement) {
+            transaction.openSnapshot();
+        }
+    }
+
     Transaction beginTransaction(boolean continuesAfterStatement, @Nullable Boolean readOnly) {
         if (continuesAfterStatement) {
             announceTransaction();

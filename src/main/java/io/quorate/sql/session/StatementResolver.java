@@ -23,7 +23,8 @@ record StatementResolver(StatementCache cache) {
     private static final long PARSE_BYTES_PER_TOKEN = 256;
 
     /** Returns a text statement, with its literals as parameters. */
-    Invocation resolveText(byte[] text, int offset, int length, LexicalMode mode, StatementRunner runner) {
+    Invocation resolveText(byte[] text, int offset, int sentLength, LexicalMode mode, StatementRunner runner) {
+        int length = getLengthWithoutNul(text, offset, sentLength);
         StatementMemory memory = runner.memory;
         long literalBytes = 0;
         if (length > MAX_INLINE_TEXT_BYTES) {
@@ -45,9 +46,19 @@ record StatementResolver(StatementCache cache) {
             runner.control.requireWorker();
             runner.memory.reserveWorkingBytes(SCAN_BYTES_PER_CHARACTER * text.length);
         }
-        StatementText normalized = StatementNormalizer.removeComments(text, 0, text.length, source.mode());
-        checkNotEmpty(normalized, text, 0, text.length);
+        int length = getLengthWithoutNul(text, 0, text.length);
+        StatementText normalized = StatementNormalizer.removeComments(text, 0, length, source.mode());
+        checkNotEmpty(normalized, text, 0, length);
         return getStatement(normalized, runner.memory);
+    }
+
+    /** MySQL ignores one NUL byte that only white space and semicolons follow. */
+    private static int getLengthWithoutNul(byte[] text, int offset, int length) {
+        int index = length - 1;
+        while (index >= 0 && "; \t\n\013\f\r".indexOf(text[offset + index]) >= 0) {
+            index--;
+        }
+        return index >= 0 && text[offset + index] == 0 ? index : length;
     }
 
     private static void checkNotEmpty(StatementText normalized, byte[] text, int offset, int length) {

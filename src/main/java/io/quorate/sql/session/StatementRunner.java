@@ -11,6 +11,7 @@ import io.quorate.sql.UpdateResult;
 import io.quorate.sql.runtime.ExecutionControl;
 import io.quorate.sql.runtime.StatementMemory;
 import io.quorate.sql.runtime.Suspension;
+import io.quorate.sql.syntax.Node;
 import io.quorate.sql.syntax.Statement;
 import io.quorate.store.GroupVersion;
 import io.quorate.store.StoreException;
@@ -155,10 +156,14 @@ final class StatementRunner {
                 // SET holds all its values until it has evaluated the last.
                 memory.openScope();
             }
+            boolean hadUsedTable = session.transactions.hasUsedTable();
             outcome = preparation != null
                     ? preparation.describeColumns(execution)
                     : new StatementExecutor(this, execution).executeStatement();
             if (preparation == null && DictionaryReads.opensTable(execution)) {
+                if (!hadUsedTable && !(execution.getStatement() instanceof Statement.Explain)) {
+                    session.transactions.openDictionarySnapshot();
+                }
                 session.transactions.recordTableUse();
             }
         } catch (Suspension suspension) {
@@ -267,6 +272,8 @@ final class StatementRunner {
         }
         if (preparation == null || error != null) {
             recordResult(outcome.update(), error);
+        } else if (!readsDiagnostics(requireNonNull(execution).getStatement())) {
+            session.setDiagnostics(new Diagnostics());
         }
         memory.releaseAll();
         session.finishStatement();
@@ -277,6 +284,16 @@ final class StatementRunner {
         } else {
             sink.endResultSet();
         }
+    }
+
+    /** MySQL cannot prepare these statements. */
+    private static boolean readsDiagnostics(Statement statement) {
+        return statement instanceof Statement.ShowWarnings
+                || (statement instanceof Statement.Select select
+                        && select.items().stream()
+                                .flatMap(item -> item.expression().listNodes().stream())
+                                .anyMatch(node -> node instanceof Node.SystemVariable variable
+                                        && variable.name().equals("warning_count")));
     }
 
     private void recordResult(@Nullable UpdateResult update, @Nullable SqlException error) {
