@@ -68,6 +68,36 @@ class EmptyScanTest extends EngineTestBase {
                 .isEqualTo(expected);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "GET_LOCK('z', 0)",
+                "GET_LOCK('z', 0) AND @unset",
+                "n = 9 AND GET_LOCK('z', 0)",
+                "NOT (n = 0 OR GET_LOCK('z', 0))"
+            })
+    void evaluatesLockFunctionOnce(String predicate) {
+        first.executeAll("SELECT MIN(id), MAX(id) FROM t WHERE " + predicate);
+
+        assertThat(first.execute("SELECT RELEASE_ALL_LOCKS()")).isEqualTo("1");
+    }
+
+    @Test
+    void acquiresLockBeforeFalseParameterInEachExecution() {
+        PreparedStatement query = first.prepare("SELECT COUNT(*) FROM t WHERE GET_LOCK('z', 0) AND ? = 1");
+
+        assertThat(first.execute(query, 0L)).isEqualTo("0");
+        assertThat(first.execute(query, 0L)).isEqualTo("0");
+        assertThat(first.execute("SELECT RELEASE_ALL_LOCKS()")).isEqualTo("2");
+    }
+
+    @Test
+    void incrementsVariableForEachRow() {
+        first.executeAll("SET @v = 0");
+
+        assertThat(first.execute("SELECT id FROM t WHERE (@v := @v + 1) = 2")).isEqualTo("2");
+    }
+
     @Test
     void reportsErrorThatPrecedesFalseConstant() {
         assertThat(first.execute("DELETE FROM t WHERE 2 = 2 AND '2x' AND 2 = 0"))
@@ -80,8 +110,16 @@ class EmptyScanTest extends EngineTestBase {
         first.executeAll("SET @flag = 0, @v = 1", "SELECT id FROM t WHERE @flag = 1 AND (@v := 2)");
         String value = first.execute("SELECT @v");
 
+        assertThat(value).isEqualTo("2");
+    }
+
+    @Test
+    void skipsAssignmentOfColumnBeforeFalseVariable() {
+        first.executeAll("SET @flag = 0, @v = 7", "SELECT id FROM t WHERE (@v := n) AND @flag = 1");
+        String value = first.execute("SELECT @v");
+
         ExpectedFailure.assertStillFails(
-                "bug-false-constant-skips-side-effects", () -> assertThat(value).isEqualTo("2"));
+                "bug-false-constant-skips-side-effects", () -> assertThat(value).isEqualTo("7"));
     }
 
     @Test
@@ -118,6 +156,37 @@ class EmptyScanTest extends EngineTestBase {
     @ValueSource(strings = {"WHERE n = 1 AND n = 2", "WHERE id IS NULL", "WHERE NOT (1 OR n)", "HAVING 0"})
     void takesNoSnapshotForContradiction(String clause) {
         first.executeAll("BEGIN", "SELECT * FROM t " + clause);
+        second.executeAll("UPDATE t SET n = 5");
+        String sum = first.execute("SELECT SUM(n) FROM t");
+
+        assertThat(sum).isEqualTo("10");
+    }
+
+    @Test
+    void checksContradictionInEachExecution() {
+        PreparedStatement query = first.prepare("SELECT COUNT(*) FROM t WHERE id = ? AND id = ?");
+
+        assertThat(first.execute(query, 1L, 2L)).isEqualTo("0");
+        assertThat(first.execute(query, 2L, 2L)).isEqualTo("1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "n = 0 AND n = '0.0'",
+                "NOT (n = 1 AND n = 2)",
+                "NOT id IS NULL",
+                "NOT (NULL AND n)",
+                "(n = 1 AND n = 2) OR n = 0"
+            })
+    void returnsRowsOfSatisfiablePredicate(String predicate) {
+        assertThat(first.execute("SELECT COUNT(*) FROM t WHERE " + predicate)).isEqualTo("2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"name = 'a' AND name = 'b'", "n + 0 = 1 AND n + 0 = 2"})
+    void takesNoSnapshotForContradictionOfStringsOrExpressions(String predicate) {
+        first.executeAll("BEGIN", "SELECT * FROM t WHERE " + predicate);
         second.executeAll("UPDATE t SET n = 5");
         String sum = first.execute("SELECT SUM(n) FROM t");
 

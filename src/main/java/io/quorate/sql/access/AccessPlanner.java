@@ -56,6 +56,7 @@ public final class AccessPlanner {
     private AccessPlanner(TableLayout table, ExpressionBinder binder, AccessRequest request) {
         this.table = table;
         this.request = request;
+        ConstantCondition.shareSideEffects(request.where(), binder);
         filter = binder.bindCondition(request.where());
         constantCondition = ConstantCondition.deriveCondition(request.where(), binder);
         alternatives = new ConditionAnalyzer(binder, table.getDefinition()).listAlternatives(request.where());

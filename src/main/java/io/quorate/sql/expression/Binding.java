@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -39,6 +40,7 @@ public final class Binding {
     private final List<Consumer<EvaluationContext>> literalChecks = new ArrayList<>();
 
     private final Set<Node> foldedTests = Collections.newSetFromMap(new IdentityHashMap<>(1));
+    private final Map<Node, Expression> sharedConditions = new IdentityHashMap<>(1);
 
     private int volatileCount;
     private boolean guardsParameterCollation;
@@ -106,6 +108,19 @@ public final class Binding {
 
     public boolean isFoldedTest(Node node) {
         return foldedTests.contains(node);
+    }
+
+    /** Makes all uses of {@code node} share one evaluation of {@code condition}, which has no column, in each execution. */
+    public void addSharedCondition(Node node, Expression condition) {
+        sharedConditions.putIfAbsent(
+                node,
+                Expression.deriveFrom(List.of(), condition.type(), condition.evaluator())
+                        .cacheIfConstant()
+                        .markVolatile());
+    }
+
+    public @Nullable Expression findSharedCondition(Node node) {
+        return sharedConditions.isEmpty() ? null : sharedConditions.get(node);
     }
 
     public Expression bindInput(Coercibility stringCoercibility, Function<EvaluationContext, @Nullable Object> source) {

@@ -18,6 +18,9 @@ public interface SessionAccess {
     /** Returns the collation of text parameters, whose character set is that of the connection at execution. */
     Collation getParameterCollation();
 
+    /** Returns false if the statement's parameters replace the literals of its text. */
+    boolean isPreparedStatement();
+
     @Nullable
     Object getSystemVariable(String name, boolean global);
 

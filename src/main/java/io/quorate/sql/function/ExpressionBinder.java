@@ -50,6 +50,14 @@ public final class ExpressionBinder {
         FunctionRegistry.getDefinition(call);
     }
 
+    public Binding getBinding() {
+        return binding;
+    }
+
+    public boolean assignsVariables() {
+        return assignsVariables;
+    }
+
     /** Binds a node for {@link Expression#isTrue}; an absent condition is true. */
     public Expression bindCondition(@Nullable Node node) {
         return Conversions.toNumber(bindNode(node == null ? Node.Literal.of(Conversions.TRUE) : node));
@@ -68,6 +76,10 @@ public final class ExpressionBinder {
         Expression computedValue = resolver.findComputedValue(node);
         if (computedValue != null) {
             return computedValue;
+        }
+        Expression sharedCondition = binding.findSharedCondition(node);
+        if (sharedCondition != null) {
+            return sharedCondition;
         }
         return switch (node) {
             case Node.Literal literal -> bindLiteral(literal);

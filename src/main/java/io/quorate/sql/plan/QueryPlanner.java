@@ -5,6 +5,7 @@ import io.quorate.sql.ResultColumn;
 import io.quorate.sql.access.AccessPath;
 import io.quorate.sql.access.AccessPlanner;
 import io.quorate.sql.access.AccessRequest;
+import io.quorate.sql.access.ConstantCondition;
 import io.quorate.sql.access.IndexScan;
 import io.quorate.sql.expression.Binding;
 import io.quorate.sql.expression.ClientText;
@@ -196,7 +197,7 @@ public final class QueryPlanner {
             rows = createRead(path, limitsTableRows ? limit : new Limit(null, null), isInsertSource);
         }
         return assemblePlan(
-                rows,
+                skipIfHavingIsFalse(rows),
                 path.isOrdered(),
                 new Plan.Access(
                         source.alias(),
@@ -204,6 +205,18 @@ public final class QueryPlanner {
                         query.selection().where() != null,
                         query.distinct() || (grouped && !path.isOrdered()),
                         needsSort(path.isOrdered())));
+    }
+
+    private RowSource skipIfHavingIsFalse(RowSource rows) {
+        Expression condition = having;
+        if (condition == null
+                || !condition.constant()
+                || scope.getPlanning().binding().getVolatileCount() > 0) {
+            return rows;
+        }
+        return (context, consumer) ->
+                ConstantCondition.evaluateOperand(condition, context) == ConstantCondition.Result.FALSE
+                        || rows.produceRows(context, consumer);
     }
 
     /** Returns a path whose first row has the value of each MIN and MAX, if the query computes nothing else. */

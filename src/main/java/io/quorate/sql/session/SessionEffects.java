@@ -100,6 +100,11 @@ final class SessionEffects implements SessionAccess {
         return collation.getCharacterSet() == session.getConnectionCharset() ? collation : getSessionCollation();
     }
 
+    @Override
+    public boolean isPreparedStatement() {
+        return preparedCollation != null;
+    }
+
     private Collation getSessionCollation() {
         return session.state.getSettings().getConnectionCollation();
     }
