@@ -10,6 +10,6 @@ A scan opened the snapshot before it built its key ranges, and constants did not
 gets no error 1412. Every query of a table waits for `WRITE` locks and begins the transaction. The cost is one more evaluation of those operands.
 The first version reported their warnings twice; an operand with a warning or an error is now left to the scan.
 
-MySQL's optimizer finds more contradictions, such as `n = 1 AND n = 2`, `id IS NULL`, `NOT (1 OR n)` and `HAVING 0`. Quorate [counts those as the first read](bug-contradiction-takes-snapshot.md).
+MySQL's optimizer finds more contradictions, such as `n = 1 AND n = 2`, `id IS NULL`, `NOT (1 OR n)` and `HAVING 0`. Quorate [now finds those, but not all](bug-contradiction-takes-snapshot.md).
 
 Eleven cases of `EmptyScanTest` failed without the fix.

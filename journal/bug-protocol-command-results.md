@@ -11,5 +11,4 @@ A model that tested the clients found them.
 
 `PreparationTest` and `RelaySessionTest.resetsRowCountAtControlCommands` failed without the fixes.
 
-Not changed: MySQL also clears the warnings at a successful preparation, which here would empty a prepared `SHOW WARNINGS`, a statement that
-MySQL cannot prepare. It sets `ROW_COUNT()` to -1 after `COM_SET_OPTION`, `COM_FIELD_LIST` and an unknown statement id, where Quorate keeps the last statement's.
+Not changed: MySQL sets `ROW_COUNT()` to -1 after `COM_SET_OPTION`, `COM_FIELD_LIST` and an unknown statement id, where Quorate keeps the last statement's.

@@ -1,11 +1,15 @@
 # Three small differences from MySQL
 
-**Found by** models that tested clients and sessions. **Open; no fix was tried.**
+**Found by** models that tested clients and sessions.
 
-| Case | MySQL 8.4 | Quorate |
+| Case | Cause | Now, as in MySQL 8.4 |
 |---|---|---|
-| `SHOW TABLES` or an `information_schema` query begins a transaction | Takes its snapshot | The first read of a table does, so it sees later commits |
-| A query ends in a NUL byte | Ignores it | Error 1064 |
-| A successful `COM_STMT_PREPARE` | Clears the warnings | [Keeps them](bug-protocol-command-results.md) |
+| A query that ends in a NUL byte got error 1064 | The lexer saw the byte | `StatementResolver` removes one such byte |
+| A successful `COM_STMT_PREPARE` kept the warnings | Only a failed one recorded a result | It clears them, except for `SHOW WARNINGS` and `SELECT @@warning_count`, which would be useless then |
+| After `BEGIN; SHOW TABLES`, the first read saw later commits | Only user tables opened the snapshot | A read of the data dictionary that follows `BEGIN` opens it |
 
-The expected failures are in `RareStatementTest` and `PreparationTest`.
+Their tests in `RareStatementTest` and `PreparationTest` failed without the fixes.
+
+**Open.** A metadata query takes no snapshot under `autocommit = 0` without `BEGIN`, or after a write. Both were left out by reasoning. In the first case, each idle
+connection that has inspected the schema would delay a switchover, and get error 1213 after a failover. In the second, `SHOW` could report the rollback
+by a schema change, and clients ignore its errors. `takesSnapshotAtMetadataQueryThatDoesNotFollowBegin` is the expected failure.

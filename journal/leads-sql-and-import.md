@@ -52,15 +52,19 @@ Models that tested the SQL engine and the importer left these suspicions without
 | `ROW_COUNT()` after `COM_PING` and `COM_INIT_DB`; `LIMIT ?` with NULL; an empty preparation; `SHOW ERRORS` after a failed one | [Fixed](bug-protocol-command-results.md) |
 | `RELEASE_LOCK` gets error 1041 | [Fixed](bug-overload-refuses-lock-release.md) |
 | `SELECT 1;;SELECT 2` runs both statements | Reproduced; MySQL runs the first and gives 1064. No change: each statement runs once and in order, and scripts that work would fail. |
-| A query that ends in a NUL byte gets 1064 | Reproduced; MySQL ignores the byte. [Open](bug-rare-statement-differences.md). |
+| A query that ends in a NUL byte gets 1064 | Reproduced; MySQL ignores the byte. [Fixed](bug-rare-statement-differences.md). |
+| A failover of an import's source behind one address starts no new verification | [Fixed](bug-import-skips-verification-after-source-failover.md) |
+| mysql-connector-python returns prepared table names as bytes | [Fixed](bug-prepared-table-names-are-bytes.md) |
+| The C extension of its version 9.6 gets error 2061 without TLS | That of 26.7 logs in with its default options. MySQL gives it the same error until the account is in its cache. No change. |
+| A write succeeds after `SET autocommit = 1` has ended a read-only transaction | Reproduced. MySQL keeps the ended transaction's access mode until another one ends, and so also lets one write pass in a read-only session. Not copied; documented. |
+| An upsert under `auto_increment_increment` leaves another next id | In 0 of 125 random sequences with one increment, and in 12 of 125 that then set it to 1. After an explicit id, MySQL rounds the counter up to the writer's sequence. Only the gap differs; documented. |
+| After `SET NAMES`, a prepared `SET @v = ?` or `CONCAT(?, 'é')` uses the new character set | Reproduced between latin1 and utf8mb4. The characters are equal, and `HEX` and `LENGTH` differ. It is the documented difference that a parameter acts as a literal. No change. |
 
 Not followed; each was seen once or only read:
 
-- Other errors than MySQL's: 1213 for a `REPLACE` under a snapshot that is older than a new index, 1099 for a write under a `READ` lock in a read-only session, and none for a write after `SET autocommit = 1` ends a read-only transaction.
-- `FIND_IN_SET(@v, TRIM(latin1_column))` matches a non-ASCII value that MySQL does not, and an upsert under `auto_increment_increment` left another next id.
+- Other errors than MySQL's: 1213 for a `REPLACE` under a snapshot that is older than a new index, and 1099 for a write under a `READ` lock in a read-only session.
+- `FIND_IN_SET(@v, TRIM(latin1_column))` matches a non-ASCII value that MySQL does not.
 - 2,500 transactions on one row took 23 s. With 512 long statements waiting, `SHOW VARIABLES` gets 1041. SQLAlchemy's JSON accessors get 1235.
-- mysql-connector-python returns prepared table names as bytes, and its C extension cannot log in without TLS.
-- A failover of an import's source behind one address starts no new verification.
 
 ## Leads from the tests of 622b91dc
 
@@ -82,7 +86,6 @@ Not followed; the tester saw or read these, and wrote no script for them:
 
 Seen, without a script of their own:
 
-- After `SET NAMES`, a prepared `SET @v = ?` or `CONCAT(?, 'é')` uses the new character set, and MySQL the earlier one.
 - `(SELECT 0x41) * 3` is 0 instead of 195. A `TIMESTAMP` literal with seven fractional digits is truncated instead of rounded.
 - `DEFAULT(c)` of an expression default is accepted; MySQL gives 3773.
 - The dump of an old table with `TIME'839:00:00'` in an expression gets 1525.
