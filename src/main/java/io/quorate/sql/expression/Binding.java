@@ -15,7 +15,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -40,7 +39,7 @@ public final class Binding {
     private final List<Consumer<EvaluationContext>> literalChecks = new ArrayList<>();
 
     private final Set<Node> foldedTests = Collections.newSetFromMap(new IdentityHashMap<>(1));
-    private final Map<Node, Expression> sharedConditions = new IdentityHashMap<>(1);
+    private final IdentityHashMap<Node, Expression> sharedConditions = new IdentityHashMap<>(1);
 
     private int volatileCount;
     private boolean guardsParameterCollation;
