@@ -35,7 +35,7 @@ Below group version 3 the other program may be an earlier release, so nothing is
 If every voter reports an open, they all serve during that pass, because it needs a primary. A start costs three more fsyncs.
 
 **Why the rest stays open.** It needs a defect of the node or its memory, a tool that was run on every voter, or one that also removes the record.
-A whole `tables/` of another group brings its own record; that case was not tried, and would need the group's identity in the store.
+A whole `tables/` of another group is [detected separately](bug-foreign-tables-are-served.md).
 Take two runs in which a node applies the same log. In the second its files change at time T, and keep valid
 checksums. No peer receives anything different before the node reads the changed range for a comparison. A client can read that range first,
 however early the comparison is scheduled, and a promotion or a snapshot can come first too. So no schedule of checks closes the gap. Only a test

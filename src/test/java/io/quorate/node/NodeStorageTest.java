@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.quorate.cluster.MemoryProfile;
 import io.quorate.platform.Directories;
+import io.quorate.store.StoreFixture;
 import io.quorate.store.StoreOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -16,7 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Opens data directories with a subdirectory on another file system. */
+/** Opens data directories with a subdirectory on another file system, or of another node. */
 class NodeStorageTest {
     @TempDir
     private Path root;
@@ -81,8 +83,74 @@ class NodeStorageTest {
         assertThat(tableFile).exists();
     }
 
+    @Test
+    void quarantinesTablesOfAnotherNode(@TempDir Path otherRoot) throws IOException {
+        createTables(root);
+        createTables(otherRoot);
+
+        swapTables(otherRoot);
+        assertThat(readAppliedIndex()).isZero();
+        assertThat(root.resolve("quarantine/tables")).isNotEmptyDirectory();
+
+        swapTables(otherRoot);
+        assertThat(readAppliedIndex()).isEqualTo(1);
+    }
+
+    @Test
+    void replacesNoQuarantinedCopyWithEmptyTables(@TempDir Path otherRoot) throws IOException {
+        openStorage().close();
+        openStorage(otherRoot).close();
+        Path copy = Files.createDirectories(root.resolve("quarantine/tables/copy"));
+
+        swapTables(otherRoot);
+        createTables(root);
+
+        assertThat(readAppliedIndex()).isEqualTo(1);
+        assertThat(copy).exists();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "log", "tables"})
+    void keepsTablesIfStorageIdIsMissing(String name) throws IOException {
+        createTables(root);
+        List<Path> idFiles = Directories.listRecursively(root.resolve(name)).stream()
+                .filter(path -> path.toFile().getName().startsWith("storage-id-"))
+                .toList();
+        assertThat(idFiles).isNotEmpty();
+        idFiles.forEach(Directories::deleteRecursively);
+
+        assertThat(readAppliedIndex()).isEqualTo(1);
+        assertThat(readAppliedIndex()).as("the next start").isEqualTo(1);
+    }
+
+    private void createTables(Path dataDirectory) throws IOException {
+        openStorage(dataDirectory).close();
+        try (StoreFixture fixture = new StoreFixture(dataDirectory.resolve("tables"))) {
+            fixture.getStore().flush();
+        }
+    }
+
+    private void swapTables(Path otherRoot) throws IOException {
+        Path ownTables = Files.move(root.resolve("tables"), root.resolve("moved"));
+        Files.move(otherRoot.resolve("tables"), root.resolve("tables"));
+        Files.move(ownTables, otherRoot.resolve("tables"));
+    }
+
+    private long readAppliedIndex() throws IOException {
+        try (NodeStorage storage = openStorage()) {
+            return storage.getStore().getAppliedIndex();
+        }
+    }
+
     private NodeStorage openStorage() throws IOException {
+        return openStorage(root);
+    }
+
+    private NodeStorage openStorage(Path dataDirectory) throws IOException {
         return new NodeStorage(
-                new DataDirectory(root), memoryDirectory.resolve("witness"), MemoryProfile.SMALL, StoreOptions.SMALL);
+                new DataDirectory(dataDirectory),
+                memoryDirectory.resolve("witness"),
+                MemoryProfile.SMALL,
+                StoreOptions.SMALL);
     }
 }

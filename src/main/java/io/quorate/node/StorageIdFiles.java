@@ -1,0 +1,64 @@
+package io.quorate.node;
+
+import io.quorate.platform.Directories;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Associates a node's tables with its log through an empty file of the same random name in both directories
+ * (journal/bug-foreign-tables-are-served.md). The id is in the name, so damage to file contents cannot change it.
+ */
+record StorageIdFiles(DataDirectory directory) {
+    private static final Logger LOG = LoggerFactory.getLogger(StorageIdFiles.class);
+    private static final String NAME_PREFIX = "storage-id-";
+
+    /** Returns false if either directory has no id, because earlier releases write none. */
+    boolean hasForeignTables() throws IOException {
+        List<String> logNames = listNames(directory.getLogDirectory());
+        return !logNames.isEmpty() && !logNames.containsAll(listNames(directory.getTablesDirectory()));
+    }
+
+    /** Gives both directories one id. A failure is only logged, because a node must start on a full disk. */
+    void assignId() {
+        try {
+            List<String> logNames = listNames(directory.getLogDirectory());
+            String name = logNames.isEmpty() ? NAME_PREFIX + UUID.randomUUID() : logNames.getFirst();
+            // A new id reaches the log last, so that no crash leaves two different ids.
+            replaceFiles(directory.getTablesDirectory(), name);
+            replaceFiles(directory.getLogDirectory(), name);
+        } catch (IOException | UncheckedIOException e) {
+            LOG.warn(
+                    "cannot write the storage id in {}, so the next start cannot detect another node's tables: {}",
+                    directory.root(),
+                    e.getMessage());
+        }
+    }
+
+    private static void replaceFiles(Path parent, String name) throws IOException {
+        List<String> existingNames = listNames(parent);
+        if (existingNames.equals(List.of(name))) {
+            return;
+        }
+        for (String existingName : existingNames) {
+            Files.delete(parent.resolve(existingName));
+        }
+        Files.createFile(parent.resolve(name));
+        Directories.syncDirectory(parent);
+    }
+
+    private static List<String> listNames(Path parent) throws IOException {
+        if (!Files.exists(parent)) {
+            return List.of();
+        }
+        return Directories.listChildren(parent).stream()
+                .map(path -> path.toFile().getName())
+                .filter(name -> name.startsWith(NAME_PREFIX))
+                .toList();
+    }
+}
