@@ -1,5 +1,6 @@
 package io.quorate.node.check;
 
+import io.quorate.cluster.Deadline;
 import io.quorate.cluster.OperationException;
 import io.quorate.cluster.admin.GroupEvent;
 import io.quorate.cluster.admin.check.CheckApi;
@@ -11,6 +12,7 @@ import io.quorate.sql.CommitService;
 import io.quorate.store.GroupVersion;
 import io.quorate.store.ReadView;
 import io.quorate.store.payload.CheckEntry;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +30,8 @@ import org.slf4j.LoggerFactory;
 final class CheckRunner {
     private static final Logger LOG = LoggerFactory.getLogger(CheckRunner.class);
     private static final long COMMIT_TIMEOUT_SECONDS = 10;
+    private static final Duration ACKNOWLEDGEMENT_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration ACKNOWLEDGEMENT_POLL_INTERVAL = Duration.ofMillis(10);
 
     private final CheckContext context;
     private final DigestServer server;
@@ -109,9 +113,27 @@ final class CheckRunner {
             throw OperationException.ofRefusal("cannot repair group %s from node=%s, which cannot be promoted: %s"
                     .formatted(context.group(), node, status.promotionObstacle()));
         }
+        if (!node.equals(context.getNodeName())) {
+            requireAcknowledgement(node);
+        }
         // A finding that names an absent member would otherwise withhold the repair of every node that it names.
         updateState(state -> state.withFindings(state.openFindings().removeFindings(OpenFindings::isProtecting))
                 .withReference(new CheckState.Reference(node, context.store().getAppliedIndex(), null)));
+    }
+
+    /** Throws unless {@code node} fsyncs a new entry, as its promotion requires. Its status shows no stalled fsync. */
+    private void requireAcknowledgement(String node) {
+        updateState(UnaryOperator.identity());
+        long logIndex = context.store().getAppliedIndex();
+        if (!Deadline.after(ACKNOWLEDGEMENT_TIMEOUT)
+                .waitUntil(
+                        () -> listReplicas(replica -> replica.durableIndex() >= logIndex)
+                                .contains(node),
+                        ACKNOWLEDGEMENT_POLL_INTERVAL)) {
+            throw OperationException.ofRefusal(
+                    "cannot repair group %s from node=%s, which has not acknowledged log_index=%d within %d s: it lags, or its disk is stalled"
+                            .formatted(context.group(), node, logIndex, ACKNOWLEDGEMENT_TIMEOUT.toSeconds()));
+        }
     }
 
     /** Returns to the majority's verdicts for the nodes that a pass has compared with the reference, once they are repaired. */

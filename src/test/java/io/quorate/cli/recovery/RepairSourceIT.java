@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.quorate.node.DiskFaultInjector;
 import io.quorate.platform.Directories;
 import io.quorate.testing.ClusterFixture;
-import io.quorate.testing.ExpectedFailure;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -117,7 +116,7 @@ class RepairSourceIT {
         table.waitForRowsOnEveryMember(List.of());
     }
 
-    /** Runs last, because it leaves the group without a primary. */
+    /** Runs last, because it leaves the source stalled. */
     @Test
     @Order(4)
     void refusesAQuarantinedSourceWithAStalledDisk(@TempDir Path directory) throws Exception {
@@ -132,11 +131,9 @@ class RepairSourceIT {
                                 && status.appliedIndex() == status.logIndex()));
         injector.startFault(DiskFaultInjector.Fault.STALLED_FSYNC);
 
-        int exitCode = runRepair();
+        assertThat(runRepair()).isEqualTo(3);
 
-        ExpectedFailure.assertStillFails(
-                "bug-repair-from-stalled-node-stops-group",
-                () -> assertThat(exitCode).isEqualTo(3));
+        table.insertRows(10);
     }
 
     private void quarantineSource() throws Exception {
