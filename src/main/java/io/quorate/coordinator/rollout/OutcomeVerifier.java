@@ -61,11 +61,26 @@ record OutcomeVerifier(GroupGateway gateway, Rollout rollout) {
             if (e.getKind() != OperationException.Kind.NOT_FOUND) {
                 throw e;
             }
-            return restored && outcome.lastAttempt() > 0 && !hasRemovedRecord(task.group(), outcome)
+            return restored
+                            && outcome.lastAttempt() > 0
+                            && !hasRemovedRecord(task.group(), outcome)
+                            && !lacksRevertedMigration(task.group())
                     ? task.withOutcome(GroupTask.Outcome.createUnstarted(
                             0, "the group was restored to a state before this migration", outcome.startedAt()))
                     : task;
         }
+    }
+
+    /** Returns whether {@code group} has the result of this revert because it lacks the original change too. */
+    private boolean lacksRevertedMigration(String group) {
+        String revertedId = rollout.revertedId();
+        // The revert of a revert applies the change again.
+        if (revertedId == null
+                || rollout.migration().statement().startsWith(MigrationApi.REVERT_STATEMENT_PREFIX.repeat(2))) {
+            return false;
+        }
+        return gateway.callPrimary(group, MigrationApi.LIST, Empty.INSTANCE).migrations().stream()
+                .noneMatch(migration -> migration.id().equals(revertedId));
     }
 
     /** Returns whether the history of {@code group} is full of migrations, most of them later than {@code outcome}. */

@@ -793,6 +793,51 @@ class RolloutServiceTest {
     }
 
     @Test
+    void runsLaterRolloutInGroupThatWasRestoredToBeforeRevertedOne() {
+        startRollout(0, 5, false);
+        finishAllRollouts();
+        applyControl(Action.REVERT);
+        finishAllRollouts();
+        // FakeGroups has a constant schema version, so only a request compares m1 with the groups.
+        service.showRollout("m1");
+
+        groups.restoreGroup("g2", RESTORE_TIME, false);
+        now = RESTORE_TIME.plusSeconds(1);
+        startOtherRollout("m2", "t");
+        finishAllRollouts();
+
+        assertThat(groups.listAttempts("g2")).containsExactly("m2#1");
+        assertThat(service.showRollout("m1-revert").groups())
+                .extracting(GroupMigration::layout)
+                .containsOnly(GroupMigration.Layout.OLD);
+        assertThat(service.getOverview().problems()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reportsRevertThatARestoreHasUndone(boolean isSecondRevert) {
+        startRollout(0, 5, false);
+        finishAllRollouts();
+        String id = applyControl(Action.REVERT).id();
+        finishAllRollouts();
+        if (isSecondRevert) {
+            id = service.controlRollout(new RolloutApi.ControlRequest(
+                            new MigrationApi.ControlRequest(id, Action.REVERT, 0), List.of()))
+                    .id();
+            finishAllRollouts();
+        }
+
+        groups.restoreGroup("g2", RESTORE_TIME, false);
+        if (!isSecondRevert) {
+            // The backup holds the completed m1.
+            groups.callPrimary("g2", MigrationApi.START, createRequest("m1", "t"));
+            groups.finishBackfills("g2");
+        }
+
+        assertThat(service.showRollout(id).groups().get(1).state()).isEqualTo(State.ROLLED_BACK);
+    }
+
+    @Test
     void listsPartialRevertOfOldRolloutAsProblem() {
         startRollout(0, 5, false);
         for (int index = 0; index < 6; index++) {
