@@ -30,7 +30,9 @@ even over four members. And a hung node counted as in use beside a restarted cur
 So a rebuilt group and a stray sole member that has taken writes both stay writable. It also found two tests weaker; both have their cases again.
 
 The next tester found three more. The first start of a restore counted as use, where now the restore's own time does. A coordinator's update of a rollout counted, and is now excluded by its user.
-DDL and imports did not count, and now do. A third tester showed that DDL without an effect and a coordinator's start of a migration counted. Neither does now, so `migration start` is no use at all; only its scripts cover that.
+DDL and imports did not count, and now do. A third tester showed that DDL without an effect and a coordinator's start of a migration counted. A fourth showed that the fix
+ignored an operator's own migration too, and still counted an `ALTER` that repeats a definition. A new migration or revert now counts unless it is a rollout's, and DDL counts if a definition,
+a keyspace or a counter has changed. So a rewrite to the same layout counts, as does a rollout of an earlier release's coordinator, which sends no revision.
 The ranking remains a heuristic, and no test has a router beside two writable sole members.
 
 **Cost.** The status has the field `usage`, which earlier releases ignore. While its cluster file lists a non-member, each node of a recovered or restored group reads the other nodes' statuses twice a second,
@@ -44,5 +46,5 @@ and a primary replaces one small file as often. A router whose group has retired
 | Both stop whenever they meet | One stray node would stop a group that is in use. |
 | Prefer any larger group | The original group would outrank an ordinary recovery. |
 
-**Tests.** `ReportedIdentityTest`, `ReportedMembershipTest` and `RepeatedRecoveryIT`, whose four expected failures are now plain assertions.
+**Tests.** `UsageIT`, `ReportedIdentityTest`, `ReportedMembershipTest` and `RepeatedRecoveryIT`, whose four expected failures are now plain assertions.
 The conditions that `RetirementScenarioTest` checked moved to `ReportedIdentityTest` with the decision.

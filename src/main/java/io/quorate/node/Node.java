@@ -188,7 +188,7 @@ public final class Node implements AutoCloseable {
         // The engine submits DDL to the migration service, which holds the engine's writes once both have started.
         MigrationService migrations = createMigrationService(createdEngine::join);
         builds.complete(migrations.getBuilds());
-        migrations.registerEndpoints(routes);
+        migrations.registerEndpoints(routes, usageMarker::recordUse);
         SqlEngine engine = createSqlEngine(migrations.getDdlService());
         createdEngine.complete(engine);
 

@@ -47,7 +47,7 @@ public final class UsageMarker {
                 .forEach(endpoint -> routes.addSuccessListener(endpoint, this::recordUse));
     }
 
-    void recordUse() {
+    public void recordUse() {
         if (unsavedUseTime == null) {
             Instant now = Instant.now();
             if (startTime == null) {

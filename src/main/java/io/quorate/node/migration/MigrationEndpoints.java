@@ -31,6 +31,7 @@ final class MigrationEndpoints {
     private final MigrationSubmitter submitter;
     private final MigrationDescriber describer;
     private final RolloutFences fences;
+    private volatile Runnable submissionListener = () -> {};
 
     MigrationEndpoints(
             CommitService commitService,
@@ -49,7 +50,8 @@ final class MigrationEndpoints {
         this.fences = fences;
     }
 
-    void registerEndpoints(HttpRoutes routes, DryRunner dryRunner) {
+    void registerEndpoints(HttpRoutes routes, DryRunner dryRunner, Runnable listener) {
+        submissionListener = listener;
         routes.addEndpoint(
                 MigrationApi.START,
                 request -> runOnPrimary(epoch -> fences.runFenced(
@@ -92,6 +94,7 @@ final class MigrationEndpoints {
             submitter
                     .submitMigration(epoch, createSpec(request), controls, fence)
                     .join();
+            reportSubmission(request.rolloutRevision());
         } else if (!existing.statement().equals(request.statement().strip())
                 || !existing.defaultDatabase().equals(request.database())) {
             throw OperationException.ofRefusal(
@@ -176,8 +179,15 @@ final class MigrationEndpoints {
             submitter
                     .submitMigration(epoch, spec, createRevertControls(request), fence)
                     .join();
+            reportSubmission(request.rolloutRevision());
         }
         return showMigration(spec.id());
+    }
+
+    private void reportSubmission(long rolloutRevision) {
+        if (rolloutRevision == 0) {
+            submissionListener.run();
+        }
     }
 
     GroupMigration showMigration(String id) {

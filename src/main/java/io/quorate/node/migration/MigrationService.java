@@ -144,8 +144,9 @@ public final class MigrationService implements AutoCloseable {
                 && builds.listReports().stream().anyMatch(report -> !report.isReady() && !report.isFailed());
     }
 
-    public void registerEndpoints(HttpRoutes routes) {
-        endpoints.registerEndpoints(routes, dryRunner);
+    /** {@code submissionListener} runs for each new migration or revert that is not a rollout's. */
+    public void registerEndpoints(HttpRoutes routes, Runnable submissionListener) {
+        endpoints.registerEndpoints(routes, dryRunner, submissionListener);
     }
 
     public void start() {

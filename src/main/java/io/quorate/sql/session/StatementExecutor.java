@@ -257,9 +257,9 @@ final class StatementExecutor {
         try (var _ = execution.lockSchema()) {
             boolean databaseExisted = hasCurrentDatabase();
             session.ddlStarted = true;
-            long schemaVersion = session.services.store.getCatalog().getSchemaVersion();
+            SchemaState previousState = SchemaState.readState(session.services.store);
             UpdateResult result = session.services.ddl.execute(text, execution);
-            if (session.services.store.getCatalog().getSchemaVersion() != schemaVersion) {
+            if (!SchemaState.readState(session.services.store).equals(previousState)) {
                 session.services.writeListener.accept(session.options.user());
             }
             if (databaseExisted && !hasCurrentDatabase()) {

@@ -1,0 +1,105 @@
+package io.quorate.cli.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorate.testing.ClusterFixture;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Which changes count as the use of a group, which ranks its recoveries. The coordinator stores its state in g1. */
+class UsageIT {
+    @RegisterExtension
+    static final ClusterFixture CLUSTER =
+            new ClusterFixture(3).withNodesPerGroup(1).withCoordinators(1);
+
+    private static final String CREATE_TABLE =
+            "CREATE TABLE IF NOT EXISTS shop.items (id INT AUTO_INCREMENT PRIMARY KEY, label VARCHAR(9) DEFAULT 'a')";
+
+    @BeforeAll
+    static void createTables() throws SQLException {
+        CLUSTER.executeSql("g2", "CREATE DATABASE shop", CREATE_TABLE);
+        CLUSTER.executeSql("g3", "CREATE DATABASE shop", CREATE_TABLE);
+    }
+
+    @Test
+    void ignoresDdlWithoutEffect() throws SQLException {
+        resetUsage();
+        for (String statement : List.of(
+                CREATE_TABLE,
+                "DROP TABLE IF EXISTS shop.missing",
+                "ALTER DATABASE shop CHARACTER SET utf8mb4",
+                "ALTER TABLE shop.items MODIFY label VARCHAR(9) DEFAULT 'a'")) {
+            CLUSTER.executeSql("g2", statement);
+            assertThat(isUsed("g2-n1")).as(statement).isFalse();
+        }
+    }
+
+    @Test
+    void ignoresRollout() {
+        resetUsage();
+
+        startMigration("rollout", "g2,g3");
+
+        assertThat(List.of("g1-n1", "g2-n1")).noneMatch(UsageIT::isUsed);
+    }
+
+    @Test
+    void countsNewMigrationOfOneGroup() {
+        resetUsage();
+        startMigration("direct", "g2");
+        assertThat(isUsed("g2-n1")).as("the start").isTrue();
+
+        resetUsage();
+        startMigration("direct", "g2");
+        assertThat(isUsed("g2-n1")).as("a repeated start").isFalse();
+
+        CLUSTER.runJsonCommand("migration", "revert", "direct", "--groups=g2", "--wait", "--timeout=2m");
+        assertThat(isUsed("g2-n1")).as("the revert").isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"TRUNCATE shop.items", "ALTER TABLE shop.items AUTO_INCREMENT = 100"})
+    void countsDdlThatChangesNoColumn(String statement) throws SQLException {
+        resetUsage();
+
+        CLUSTER.executeSql("g2", statement);
+
+        assertThat(isUsed("g2-n1")).isTrue();
+    }
+
+    private static void startMigration(String id, String groups) {
+        CLUSTER.runJsonCommand(
+                "migration",
+                "start",
+                "ALTER TABLE items ADD " + id + " INT",
+                "--id=" + id,
+                "--database=shop",
+                "--groups=" + groups,
+                "--wait",
+                "--timeout=2m");
+    }
+
+    private static void resetUsage() {
+        if (isUsed("g2-n1")) {
+            CLUSTER.getProcess("g2-n1").kill();
+            CLUSTER.startProcess("g2-n1");
+            CLUSTER.waitForPrimary("g2");
+        }
+    }
+
+    private static boolean isUsed(String nodeId) {
+        return CLUSTER.getCluster()
+                        .getClient()
+                        .getAdminClient()
+                        .findStatus(CLUSTER.getConfig().getNode(nodeId).httpAddress(), ClusterFixture.TIMEOUT)
+                        .orElseThrow()
+                        .usage()
+                        .startTime()
+                != null;
+    }
+}
