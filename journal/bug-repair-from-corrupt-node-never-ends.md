@@ -14,3 +14,4 @@ Ending the repair instead was rejected, because a majority that the operator has
 `status` names the command.
 
 **Test.** `RepairSourceIT.endsARepairFromACorruptNode`. Its tables are verified in time, so it reaches only the refusal.
+`RangeVerdictTest.confirmsUnanimousRangeThatTheReferenceCannotRead` covers the unreadable range.

@@ -151,21 +151,15 @@ final class CheckStep {
         return Optional.empty();
     }
 
-    private RangeVerdict computeVerdict(CheckedIndex index, SortedMap<String, RangeDigest> digests) {
-        boolean isUnanimous =
-                digests.values().stream().map(RangeDigest::entries).distinct().count() <= 1;
-        String reference = state.getReferenceNode();
-        Set<String> decidingVoters = voters;
-        if (reference == null && !isUnanimous) {
-            // A program may have made the same change on a majority.
-            Set<String> openedNodes = externalOpenGuard.fetchOpenedNodes(digests.keySet());
-            decidingVoters = RangeVerdict.selectDecidingVoters(voters, openedNodes);
-        } else if (reference != null && isUnanimous && corruptNodes.contains(reference)) {
-            // The chosen copy of this range is unreadable, and only one other copy exists.
-            reference = null;
-        }
+    /** Removes from {@code digests} the nodes that fail to report whether another program has opened them. */
+    private RangeVerdict computeVerdict(CheckedIndex index, Map<String, RangeDigest> digests) {
+        String reference = RangeVerdict.selectReference(digests, state.getReferenceNode(), corruptNodes);
+        // A program may have made the same change on a majority.
+        Set<String> openedNodes = reference == null && !RangeVerdict.isUnanimous(digests)
+                ? externalOpenGuard.fetchOpenedNodes(digests.keySet(), digests::remove)
+                : Set.of();
         return RangeVerdict.compareDigests(
-                digests, decidingVoters, reference, state.getPendingNodes(), index.isPrimaryKey());
+                digests, voters, openedNodes, reference, state.getPendingNodes(), index.isPrimaryKey());
     }
 
     private CheckApi.RangeResult evaluateRange(CheckedIndex index, SortedMap<String, RangeDigest> digests) {

@@ -5,9 +5,12 @@ import io.quorate.replication.NodeId;
 import io.quorate.sql.CommitService;
 import io.quorate.store.GroupVersion;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -81,19 +84,23 @@ final class ExternalOpenGuard {
         if (isActive() && context.replica().getRoleState().primary() == null) {
             Set<String> voters = context.listMembers(Member::voter);
             isEveryVoterUncompared =
-                    !voters.isEmpty() && fetchOpenedNodes(voters).equals(voters);
+                    !voters.isEmpty() && fetchOpenedNodes(voters, _ -> {}).equals(voters);
         }
     }
 
     /** Returns those of {@code nodes} that report an open by another program and no comparison since. Blocks. */
-    Set<String> fetchOpenedNodes(Set<String> nodes) {
+    Set<String> fetchOpenedNodes(Set<String> nodes, Consumer<String> failureListener) {
         Set<String> openedNodes = new TreeSet<>();
         if (isUncompared || context.store().getGroupVersion().isAtLeast(GroupVersion.V3)) {
-            service.callNodesWithRetry(nodes, true, RESPONSE_TIMEOUT).forEach((node, response) -> {
-                if (response.uncompared()) {
+            Map<String, Response> responses = service.callNodesWithRetry(nodes, true, RESPONSE_TIMEOUT);
+            for (String node : List.copyOf(nodes)) {
+                Response response = responses.get(node);
+                if (response == null) {
+                    failureListener.accept(node);
+                } else if (response.uncompared()) {
                     openedNodes.add(node);
                 }
-            });
+            }
         }
         return openedNodes;
     }

@@ -3,6 +3,7 @@ package io.quorate.node.check;
 import io.quorate.cluster.admin.check.Finding;
 import io.quorate.store.check.RangeDigest;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -40,9 +41,7 @@ record RangeVerdict(Set<String> confirmedNodes, Map<Finding.Kind, List<String>> 
                 .findFirst()
                 .orElse(null);
         if (majority == null) {
-            List<String> nodes = digests.keySet().stream()
-                    .filter(node -> !pendingNodes.contains(node))
-                    .toList();
+            List<String> nodes = listNodesExcept(digests, pendingNodes);
             boolean differ = reference == null
                     && nodes.stream()
                                     .map(digests::get)
@@ -76,11 +75,50 @@ record RangeVerdict(Set<String> confirmedNodes, Map<Finding.Kind, List<String>> 
         return verdict;
     }
 
+    /**
+     * Like the other overload, where another program has opened {@code openedNodes}. If they outvote the only other voter,
+     * either side may be wrong, so an operator must decide.
+     */
+    static RangeVerdict compareDigests(
+            Map<String, RangeDigest> digests,
+            Set<String> voters,
+            Set<String> openedNodes,
+            @Nullable String reference,
+            Set<String> pendingNodes,
+            boolean isPrimaryKey) {
+        Set<String> decidingVoters = selectDecidingVoters(voters, openedNodes);
+        RangeVerdict verdict = compareDigests(digests, decidingVoters, reference, pendingNodes, isPrimaryKey);
+        if (verdict.confirmedNodes.isEmpty() || Collections.disjoint(decidingVoters, openedNodes)) {
+            return verdict;
+        }
+        List<String> nodes = listNodesExcept(digests, pendingNodes);
+        boolean overrulesUnopenedVoter = nodes.stream()
+                .anyMatch(node ->
+                        voters.contains(node) && !openedNodes.contains(node) && !verdict.confirmedNodes.contains(node));
+        return overrulesUnopenedVoter ? new RangeVerdict(Set.of(), Map.of(Finding.Kind.NO_MAJORITY, nodes)) : verdict;
+    }
+
+    private static List<String> listNodesExcept(Map<String, RangeDigest> digests, Set<String> excludedNodes) {
+        return digests.keySet().stream()
+                .filter(node -> !excludedNodes.contains(node))
+                .toList();
+    }
+
     /** Returns the voters outside {@code openedNodes}, or all if fewer than two remain: a single one may be damaged. */
-    static Set<String> selectDecidingVoters(Set<String> voters, Set<String> openedNodes) {
+    private static Set<String> selectDecidingVoters(Set<String> voters, Set<String> openedNodes) {
         Set<String> unopenedVoters = new TreeSet<>(voters);
         unopenedVoters.removeAll(openedNodes);
         return unopenedVoters.size() < 2 ? voters : unopenedVoters;
+    }
+
+    /** Returns {@code reference}, or null if that node cannot read the range and only one other copy exists. */
+    static @Nullable String selectReference(
+            Map<String, RangeDigest> digests, @Nullable String reference, List<String> corruptNodes) {
+        return reference != null && isUnanimous(digests) && corruptNodes.contains(reference) ? null : reference;
+    }
+
+    static boolean isUnanimous(Map<String, RangeDigest> digests) {
+        return digests.values().stream().map(RangeDigest::entries).distinct().count() <= 1;
     }
 
     private void addNode(Finding.Kind kind, String node) {

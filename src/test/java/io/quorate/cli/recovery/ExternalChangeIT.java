@@ -83,6 +83,34 @@ class ExternalChangeIT {
     }
 
     @Test
+    void keepsTheOnlyUnchangedVoterInService() throws Exception {
+        List<String> nodes = new ArrayList<>(table.listVoterIds());
+        String intactNode = CLUSTER.waitForPrimary(GROUP);
+        nodes.remove(intactNode);
+        for (String node : nodes) {
+            CLUSTER.getProcess(node).stop();
+            ExternalChange.DELETE_ROWS.applyChange(getTablesDirectory(node));
+        }
+
+        nodes.parallelStream().forEach(CLUSTER::startProcess);
+
+        waitUntil(
+                "a whole check has found no majority",
+                () -> CLUSTER.runCommand("group", "check", GROUP)
+                        .stdout()
+                        .contains("no majority agrees: nodes=g1-n1,g1-n2,g1-n3,g1-n4,g1-n5"));
+        assertFirstReadComplete(intactNode);
+        nodes.forEach(node -> table.waitForReadRefusal(CLUSTER.getConfig().getNode(node), REASON));
+        waitUntil(
+                "the repair has started",
+                () -> CLUSTER.runCommand("group", "repair", GROUP, "--from", intactNode, "--yes")
+                                .exitCode()
+                        == 0);
+        table.assertCompleteOnEveryMember();
+        waitForEndOfRepair();
+    }
+
+    @Test
     void acceptsNoPassThatPrecededTheChange() throws Exception {
         String node = CLUSTER.listReplicas(GROUP).getFirst();
         Path directory = CLUSTER.getConfig().getNode(node).dataDirectory();
@@ -128,6 +156,10 @@ class ExternalChangeIT {
             nodes.subList(3, 5).parallelStream().forEach(CLUSTER::startProcess);
         }
         table.assertCompleteOnEveryMember();
+        waitForEndOfRepair();
+    }
+
+    private static void waitForEndOfRepair() {
         waitUntil(
                 "the repair has ended",
                 () -> !CLUSTER.runCommand("status", "--problems").stdout().contains("repair"));

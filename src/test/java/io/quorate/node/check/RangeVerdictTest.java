@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.store.check.EntryDigest;
 import io.quorate.store.check.RangeDigest;
+import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -37,6 +38,42 @@ class RangeVerdictTest {
             }
         }
         return digests;
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            ab ab ab ab a  | n1 n2 n3 n4    | 0 | {NO_MAJORITY=[n1, n2, n3, n4, n5]}
+            aB aB aB aB ab | n1 n2 n3 n4    | 0 | {NO_MAJORITY=[n1, n2, n3, n4, n5]}
+            a a a ab ab    | n1 n2 n3 n4    | 0 | {NO_MAJORITY=[n1, n2, n3, n4, n5]}
+            a a ab ab ab   | n1 n2 n3 n4    | 3 | {DIFFERS=[n1, n2]}
+            ab ab ab ab -  | n1 n2 n3 n4    | 4 | {}
+            ab ab ab ab a  | n1 n2 n3 n4 n5 | 4 | {DIFFERS=[n5]}
+            ab ab ab ab a  | n1             | 4 | {DIFFERS=[n5]}
+            a a a ab ab    | n1 n2 n3       | 2 | {DIFFERS=[n1, n2, n3]}
+            """)
+    void letsNoSingleUnopenedVoterWinOrLose(String contents, String openedNodes, int confirmedCount, String expected) {
+        RangeVerdict verdict = RangeVerdict.compareDigests(
+                createDigests(contents), VOTERS, Set.of(openedNodes.split(" ")), null, Set.of(), true);
+
+        assertThat(verdict.confirmedNodes()).hasSize(confirmedCount);
+        assertThat(verdict.inconsistentNodes()).hasToString(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            - ab ab ab ab | n1 | 4
+            - a a a ab    | n1 | 0
+            - - ab ab ab  | n2 | 0
+            - - - ab ab   | n1 | 0
+            """)
+    void confirmsUnanimousRangeThatTheReferenceCannotRead(String contents, String corruptNode, int confirmedCount) {
+        SortedMap<String, RangeDigest> digests = createDigests(contents);
+        String reference = RangeVerdict.selectReference(digests, "n1", List.of(corruptNode));
+
+        RangeVerdict verdict = RangeVerdict.compareDigests(digests, VOTERS, reference, Set.of(), true);
+
+        assertThat(verdict.confirmedNodes()).hasSize(confirmedCount);
+        assertThat(verdict.inconsistentNodes()).isEmpty();
     }
 
     @ParameterizedTest
