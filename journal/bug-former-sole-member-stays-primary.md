@@ -28,5 +28,14 @@ login to a recovered or restored group up to 3 s. No format or message changes.
 of the survivor would stop the group until an operator acts. Retiring at any higher range: one old node with a wrong clock would displace the current group.
 Peer probes to non-members: a probe can retire its recipient.
 
+A special case for two groups that have both taken writes was rejected too. Their histories cannot be merged, so each lacks acknowledged writes whatever the nodes do.
+Today one retires, keeps its data, and is a critical problem in `status` while it runs.
+
+| Alternative | Fault |
+|---|---|
+| Neither retires | Running routers keep one group and new ones choose the other, so the loss grows until an operator acts. |
+| Both stop | An ordinary second recovery has that history too, so the boot of a lost host would stop a group in use. |
+| Both stop only if the earlier one was written after the later one began | That is also the history of an operator who tried the later one, and returned to the earlier one. |
+
 **Tests.** `RepeatedRecoveryIT`, `RetirementScenarioTest`, `MembershipScenarioTest.recoversIntoHigherEpochRangeThanEarlierSuccessor`, `GroupStateTest.ignoresLogIndexOfReplacedGroup`
 and `GroupReportTest.advisesNoEmptyNodesIfEveryMemberIsStale`. The expected failures are in `MembershipScenarioTest` and `RepeatedRecoveryIT`.
