@@ -33,8 +33,7 @@ Seen, without a control:
 - One failover to a current replica took 8.9 s on a shared machine. No logs were kept.
 - After a recovery from the only upgraded node, `node add` of 6b45cd6 nodes fails until they are upgraded.
 
-From the code only: a slow name lookup of a dead non-member may block a router's event loop; a recovery by 6b45cd6 ranks below an earlier one by 0.2.0; a node can be promoted while
-`SuccessorMonitor` delays its SQL listener.
+From the code only: a slow name lookup of a dead non-member may block a router's event loop.
 
 ## Leads about migration controls
 
@@ -48,7 +47,16 @@ From the code only: a slow name lookup of a dead non-member may block a router's
 ## Open leads from the tests of 445575f
 
 - Over 10,000 conflicts are untested.
-- Two recoveries rank statuses of different instants, so both might retire.
-- After a restore to a time before a rollout and its revert, later rollouts wait behind the revert.
 - Untested: lost unsynced writes, several routers at once, and P4's bound with slow disks.
-- Seen once: with two nodes opened by a tool, one emptied and one down, the check reported `no_majority`, and only the primary served. With four opened and the fifth damaged, none served.
+
+## Leads about repeated recoveries
+
+All but the first were run on real processes, on a machine with a load of about 200.
+
+| Lead | Result |
+|---|---|
+| After a restore to before a rollout and its revert, later rollouts wait | [Fixed](bug-restore-halts-completed-revert.md). |
+| With four opened nodes and a damaged fifth, none serves | Reproduced, and [changed](bug-externally-changed-majority-stops-group.md) to `no_majority`. `group repair` from an opened node restored the rows on all five. |
+| Two recoveries rank statuses of different instants, so both might retire | Not seen in 10 simultaneous starts with writers and a silent host: one retired in nine, and neither within 6 s in one. A node reads its own status last, so it needs a write between that read and the retirement, or a restart of the winner during one poll. No data is deleted. Only an agreement of both groups would close the window. |
+| A node is promoted while `SuccessorMonitor` delays its SQL listener | True, and not changed. With a silent non-member and a primary killed during that delay, the starting node was promoted in four of five runs, and writes resumed when its listener opened, after 1.2 to 10.7 s. The monitor adds 1 s for a silent host, and at most 5 s. Without it, a replaced group would serve. |
+| A recovery by 6b45cd6 ranks below an earlier one by 0.2.0 | True, as for a [clock that is behind](bug-former-sole-member-stays-primary.md). Beside two sole members, a new router chose the earlier one, and `status` reported a critical problem. After `node add`, the earlier one retired. 6b45cd6 reports no time of its recovery or use, so both orders give the same statuses. |
