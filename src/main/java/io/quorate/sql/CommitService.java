@@ -47,7 +47,10 @@ public interface CommitService {
     /** Returns the log index up to which a read that starts now sees every write: the applied or acknowledged one. */
     long getVisibleIndex();
 
-    /** Returns a future that succeeds once new read views show every write that this node has acknowledged. */
+    /**
+     * Returns a future that succeeds once new read views show every write that this node has acknowledged. If apply is
+     * slow after a step-down, it fails with error 1290, which unlike the refusal of a write has a cause.
+     */
     CompletableFuture<@Nullable Void> getVisibilityBarrier();
 
     /** Returns error 1290 with the reason why this node accepts no writes, and the primary if it is known. */

@@ -57,6 +57,12 @@ public final class TestLog implements CommitService {
         pendingEntries.getLast().callback().acknowledgeEarly();
     }
 
+    /** Fails the visibility barrier, as a former primary does when the apply of an acknowledged entry times out. */
+    public void failVisibilityBarrier() {
+        acknowledgedEntriesApplied = CompletableFuture.failedFuture(new SqlException(
+                ErrorCode.WRITE_REFUSED, "unapplied writes", new SqlException(ErrorCode.OUTCOME_UNKNOWN, "timeout")));
+    }
+
     /** Steps down at a moment when all pending entries are committed. */
     public void endEpoch() {
         writableEpoch = NO_EPOCH;

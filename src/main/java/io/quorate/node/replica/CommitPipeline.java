@@ -121,7 +121,11 @@ final class CommitPipeline implements CommitService {
                 ? ExecutionControl.COMPLETED
                 : outcome.thenCompose(error -> error == null
                         ? ExecutionControl.COMPLETED
-                        : CompletableFuture.<@Nullable Void>failedFuture(createWriteRefusal()));
+                        : CompletableFuture.<@Nullable Void>failedFuture(new SqlException(
+                                ErrorCode.WRITE_REFUSED,
+                                "Node %s serves no reads until it has applied the writes that it acknowledged as the primary; use another node"
+                                        .formatted(state.getNodeId()),
+                                error)));
     }
 
     @Override

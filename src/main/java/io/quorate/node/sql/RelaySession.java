@@ -358,7 +358,12 @@ final class RelaySession implements ResponseTarget {
     private boolean isReadRefusal(SqlException error) {
         return attach.epoch() == Attach.READ_ONLY
                 && error.getCode() == ErrorCode.WRITE_REFUSED
-                && !(wasReadable && isReadable());
+                && (isVisibilityBarrierFailure(error) || !(wasReadable && isReadable()));
+    }
+
+    /** A former primary counts as readable while the writes that it acknowledged are unapplied. */
+    private static boolean isVisibilityBarrierFailure(SqlException refusal) {
+        return refusal.getCause() instanceof SqlException;
     }
 
     private boolean isReadable() {

@@ -3,6 +3,7 @@ package io.quorate.node.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.migration.pacing.Pacer;
+import io.quorate.replication.NodeId;
 import io.quorate.schema.SqlException;
 import io.quorate.sql.CommitService;
 import io.quorate.store.GroupVersion;
@@ -65,6 +66,20 @@ class CommitRepliesTest {
 
         assertThat(events).containsExactly("2 acknowledged", "3 acknowledged", "4 OUTCOME_UNKNOWN");
         assertThat(replies.findUnappliedAcknowledgement()).isNotDone();
+    }
+
+    @Test
+    void failsVisibilityBarrierWithTheErrorOfAnAbandonedCommitAsCause() {
+        CommitPipeline commits =
+                new CommitPipeline(null, null, new ReplicaState(new NodeId("n1"), 1), null, replies, () -> 0);
+        addCommits(write);
+        replies.takeCommits(2, Duration.ZERO);
+
+        replies.abandonCommits("timeout");
+
+        assertThat(commits.getVisibilityBarrier().exceptionNow())
+                .hasMessageContaining("serves no reads")
+                .hasCauseInstanceOf(SqlException.class);
     }
 
     @Test

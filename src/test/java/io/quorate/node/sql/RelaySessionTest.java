@@ -433,6 +433,19 @@ class RelaySessionTest {
     }
 
     @Test
+    void refusesReadSessionOnFormerPrimaryWithUnappliedWrites() throws InterruptedException {
+        log.stepDown();
+        StreamClient connection = attachSession(1, RelayMessage.Attach.READ_ONLY);
+        assertThat(findErrorCode(connection, "SELECT n FROM t")).isNull();
+
+        log.failVisibilityBarrier();
+        assertThat(findErrorCode(connection, "DELETE FROM t")).isEqualTo(ErrorCode.WRITE_REFUSED);
+        sendQuery(connection, "SELECT n FROM t", Request.FIRST_ATTEMPT);
+
+        assertThat(readMessage(connection)).isEqualTo(new Refusal("unapplied writes"));
+    }
+
+    @Test
     void resetsRowCountAtControlCommands() throws InterruptedException {
         StreamClient connection = attachSession(1, 1);
         executeCommand(
