@@ -46,6 +46,9 @@ final class ConflictSet {
      */
     private final Map<Suspect, Long> checkedPositions = new HashMap<>();
 
+    /** The elements of {@link #confirmed} in the order in which the build found them. */
+    private final SequencedSet<Suspect> discoveryOrder = new LinkedHashSet<>();
+
     ConflictSet(Store store, ShadowLayout layout, ShadowKeyspaces keyspaces, WriteVerifier verifier, int capacity) {
         this.verifier = verifier;
         this.store = store;
@@ -59,6 +62,7 @@ final class ConflictSet {
             while (cursor.next()) {
                 confirmed.add(Suspect.decode(cursor.getKey()));
             }
+            discoveryOrder.addAll(confirmed);
             unchecked = new SuspectQueue(view, keyspace, SuspectQueue.MIN_PREFIX);
             vacatedKeys = new SuspectQueue(view, keyspace, SuspectQueue.MIN_PREFIX + 1);
         }
@@ -126,6 +130,7 @@ final class ConflictSet {
                 }
                 checkedPositions.put(suspect, queueEndPosition);
                 if (checkSuspect(suspect, state, view, batch) != null && confirmed.add(suspect)) {
+                    discoveryOrder.add(suspect);
                     batch.put(keyspace, suspect.encode(), EMPTY_VALUE);
                 }
             }
@@ -133,16 +138,21 @@ final class ConflictSet {
         queue.removeBefore(endPosition, batch);
     }
 
-    /** Checks up to {@code checkLimit} confirmed suspects again, and returns the first {@code resultLimit} conflicts. */
+    /**
+     * Checks up to {@code checkLimit} confirmed suspects again, and returns the first {@code resultLimit} conflicts. A
+     * single result is the one that was found first, because MySQL reports the first row that does not fit.
+     */
     List<Conflict> recheckConflicts(int checkLimit, int resultLimit, BuildState state, Batch batch) {
         List<Conflict> conflicts = new ArrayList<>();
         try (ReadView view = store.openLatestView()) {
             for (int remaining = Math.min(checkLimit, confirmed.size());
                     remaining > 0 && conflicts.size() < resultLimit;
                     remaining--) {
-                Suspect suspect = confirmed.removeFirst();
+                Suspect suspect = (resultLimit == 1 ? discoveryOrder : confirmed).getFirst();
+                confirmed.remove(suspect);
                 Conflict conflict = checkSuspect(suspect, state, view, batch);
                 if (conflict == null) {
+                    discoveryOrder.remove(suspect);
                     batch.delete(keyspace, suspect.encode());
                 } else {
                     confirmed.add(suspect);

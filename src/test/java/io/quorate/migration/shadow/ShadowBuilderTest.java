@@ -187,6 +187,21 @@ class ShadowBuilderTest {
         });
     }
 
+    @Test
+    void reportsFirstRowThatDoesNotFitAtEveryCheck() {
+        openBuilder(() -> {});
+        scenario.waitUntil(node::confirmReady);
+        for (int id = 42; id < 45; id++) {
+            writeChange(encodeRow(id, id), new ModelTable(node.getSource()).encodeRow(Map.of(0, String.valueOf(id))));
+        }
+
+        for (int checkIndex = 0; checkIndex < 4; checkIndex++) {
+            assertThat(node.submit(_ -> node.getBuilder().findConflicts(1)).join())
+                    .extracting(Conflict::row)
+                    .containsExactly("42");
+        }
+    }
+
     /** A change that the build does not record. */
     private enum Corruption {
         EXTRA_ROW,
