@@ -2,11 +2,19 @@ package io.quorate.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorate.schema.Collation;
+import io.quorate.schema.Column;
+import io.quorate.schema.StoredExpression;
+import io.quorate.sql.ddl.CreateTable;
+import io.quorate.sql.ddl.DdlParser;
 import io.quorate.sql.parse.StatementParser;
+import io.quorate.sql.stored.PortableExpression;
 import io.quorate.sql.syntax.Node;
 import io.quorate.store.GroupVersion;
 import io.quorate.testing.ExpectedFailure;
 import java.time.Duration;
+import java.time.ZoneOffset;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -107,6 +115,31 @@ class StoredYearUpgradeTest extends EngineTestBase {
         assertThat(first.execute("INSERT INTO u (d, s) VALUES ('1970-01-02', '1')"))
                 .isEqualTo("ok 1");
         assertThat(first.execute("SELECT n FROM u")).isEqualTo("9007199254740994");
+    }
+
+    @Test
+    void reloadsComparisonWithTimeOutOfRange() {
+        List<Column> columns = ((CreateTable) DdlParser.parseStatement("CREATE TABLE u (t TIME(1))", "test"))
+                .buildDefinition(Collation.DEFAULT, ZoneOffset.UTC)
+                .columns();
+        StoredExpression condition =
+                new StoredExpression("(`t` between TIME'-00:00:00.5' and TIME'839:00:00')", List.of(0));
+        engine.raiseGroupVersion();
+        first.executeAll(
+                "CREATE TABLE u (t TIME(1), CHECK (" + PortableExpression.formatText(condition, columns) + "))");
+
+        assertThat(first.execute("INSERT INTO u (t) VALUES ('838:59:59'), ('-00:00:00.5')"))
+                .isEqualTo("ok 2");
+        assertThat(first.execute("INSERT INTO u (t) VALUES ('-00:00:00.6')")).isEqualTo("error 3819");
+    }
+
+    @Test
+    void reloadsComparisonWithZeroDate() {
+        reloadAfterUpgrade(
+                "d DATE, CHECK (d NOT IN ('0000-00-00', '1970-01-01')), CHECK (d BETWEEN '0000-00-00' AND '2100-01-01')");
+
+        assertThat(first.execute("INSERT INTO u VALUES ('2020-01-01')")).isEqualTo("ok 1");
+        assertThat(first.execute("INSERT INTO u VALUES ('1970-01-01')")).isEqualTo("error 3819");
     }
 
     @Test

@@ -1,13 +1,19 @@
 package io.quorate.sql.stored;
 
 import io.quorate.schema.Column;
+import io.quorate.schema.ColumnType;
 import io.quorate.schema.ConversionVersion;
 import io.quorate.schema.StoredExpression;
+import io.quorate.schema.TypeKind;
+import io.quorate.schema.value.Temporals;
 import io.quorate.schema.value.Text;
 import io.quorate.sql.parse.StatementParser;
 import io.quorate.sql.syntax.Node;
+import java.time.Duration;
+import java.time.ZoneOffset;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -50,6 +56,10 @@ public final class PortableExpression {
                 if (call.arguments().stream().anyMatch(this::isTemporal)) {
                     call.arguments().forEach(this::stripTextLiteral);
                 }
+                if (call.arguments().stream().anyMatch(PortableExpression::isTimeOutOfRange)
+                        && call.arguments().stream().allMatch(this::isTime)) {
+                    call.arguments().forEach(this::convertTimeToNumber);
+                }
             }
             default -> {}
         }
@@ -69,13 +79,42 @@ public final class PortableExpression {
         }
     }
 
+    /** The numbers hhmmss have the order of their times, and no maximum. */
+    private void convertTimeToNumber(Node node) {
+        if (node instanceof Node.Literal literal && literal.value() instanceof Duration time) {
+            rewrites.put(
+                    node,
+                    _ -> Temporals.toNumber(time, ColumnType.MAX_TEMPORAL_SCALE, ZoneOffset.UTC)
+                            .toPlainString());
+        } else {
+            addCast(node, "decimal(13,6)");
+        }
+    }
+
+    private static boolean isTimeOutOfRange(Node node) {
+        return node instanceof Node.Literal literal
+                && literal.value() instanceof Duration time
+                && time.abs().compareTo(Temporals.MAX_TIME) > 0;
+    }
+
+    private boolean isTime(Node node) {
+        return node instanceof Node.Literal literal
+                ? literal.value() instanceof Duration
+                : hasKind(node, TypeKind.TIME::equals);
+    }
+
     private boolean isTemporal(Node node) {
+        return hasKind(node, TypeKind::isTemporal);
+    }
+
+    /** Returns false unless {@code node} is a cast or a column. */
+    private boolean hasKind(Node node, Predicate<TypeKind> condition) {
         return switch (node) {
-            case Node.Cast cast -> cast.type().kind().isTemporal();
+            case Node.Cast cast -> condition.test(cast.type().kind());
             case Node.ColumnName operand ->
                 columns.stream()
                         .anyMatch(column -> column.name().equalsIgnoreCase(operand.name())
-                                && column.type().kind().isTemporal());
+                                && condition.test(column.type().kind()));
             default -> false;
         };
     }
