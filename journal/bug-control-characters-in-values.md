@@ -15,9 +15,12 @@ The differential tests found three cases in seeds 910000 to 910039. A model then
 
 **Cost.** The patterns stay in `Temporals` for migrations below group version 3, and for [expressions that were defined then](bug-year-is-signed.md).
 
-**Open.** A comparison of 4,200 statements with randomly edited dates and times left two kinds of difference, for which there was no time. MySQL stores a `TIME` for some malformed dates, such as
-`'20200100T030005'` and `'-2020-01-02 03:04:05+02:00'`, which get error 1292 here. For an offset in the year 1020, which is applied here, it stores a zero date even in strict mode; that is a defect of MySQL.
-`MysqlDifferenceTest.storesTimeOfDateWithZeroDay` is the expected failure.
+**Malformed dates.** A comparison of 4,200 statements with randomly edited dates and times left three kinds of difference:
+
+- MySQL stores a `TIME` for a date with a zero month or day, such as `'20200100T030005'`, which got error 1292 here. `Coercion` now stores it too, except in a migration or expression below group version 3.
+  `MysqlDifferenceTest.storesTimeOfDateWithZeroDay` and `invalid-dates.sql` show that.
+- `'-2020-01-02 03:04:05+02:00'` into a `TIME` got error 1292, although MySQL accepts it. It now gets 1235, as the same string without a sign does.
+- For an offset in the year 1020, which is applied here, MySQL stores a zero date even in strict mode. That is a defect of MySQL.
 
 **Tests.** `control-characters.sql` in `RecordedStatementTest`, `MysqlDifferenceTest.rejectsStringWithControlCharacterLikeMysql`, `AlterStatementIT.rejectsCheckOfInvalidNumbersLikeMysql`, and
 `ConversionVersionTest.readsWhiteSpaceAsTheOldestReleaseOfTheGroupDoes`.

@@ -63,7 +63,6 @@ Models that tested the SQL engine and the importer left these suspicions without
 Not followed; each was seen once or only read:
 
 - Other errors than MySQL's: 1213 for a `REPLACE` under a snapshot that is older than a new index, and 1099 for a write under a `READ` lock in a read-only session.
-- `FIND_IN_SET(@v, TRIM(latin1_column))` matches a non-ASCII value that MySQL does not.
 - 2,500 transactions on one row took 23 s. With 512 long statements waiting, `SHOW VARIABLES` gets 1041. SQLAlchemy's JSON accessors get 1235.
 
 ## Leads from the tests of 622b91dc
@@ -73,19 +72,12 @@ Not followed; each was seen once or only read:
 | A case-only `RENAME COLUMN` fails on an old table | [Fixed](bug-case-only-rename-changes-expression-version.md) |
 | `UNIX_TIMESTAMP('01.02.2020')` has scale 4; `TIME '20200102 030405'` gets error 1815 | [Fixed](bug-scanner-breaks-temporal-literals.md) |
 | The differential test accepts `column + 0` as equivalent for every type | [Restricted](differential-tolerances.md) |
+| `KEY (c)` after `DROP c, ADD c`; `UNIX_TIMESTAMP('abc')`; invalid dates in lists and in `INSERT ... SELECT`; `(SELECT 0x41) * 3`; seven fractional digits; `DEFAULT(c)` | [Fixed](bug-literals-and-invalid-dates.md) |
+| `time_column = '1 3'`; a zero date in a `CHECK`; `FIND_IN_SET(@v, latin1_column)` | [Reproduced, and unchanged](bug-literals-and-invalid-dates.md#unchanged) |
+| An invalid date literal in `BETWEEN` or `<=>` can pass if no row is compared | No bug: `BETWEEN` passes on MySQL too, and `<=>` fails on both |
+| The dump of an old table with `TIME'839:00:00'` gets 1525 | [Fixed in comparisons](bug-old-table-dump-changes-values.md) |
+| The two exemptions for error 1235 sum to 5.3% | Their sum is bounded at 5% |
 
 Not followed; the tester saw or read these, and wrote no script for them:
 
-- `DROP c, ADD c CHAR(4)` of an indexed latin1 `ENUM` gives `KEY (c)` for MySQL's `KEY (c(1))`.
-- `time_column = '1 3'` gets error 1235 since 622b91dc. `UNIX_TIMESTAMP('abc')` is NULL for MySQL's 0.000000.
-- An invalid date literal in `BETWEEN`, `IN` or `<=>` can pass if no row is compared.
-- `INSERT ... SELECT ... WHERE d < '2020-01-03T00:00:00Z'` and `CHECK (d NOT IN ('0000-00-00', '1970-01-01'))` succeed; MySQL gives 1292.
-- The two exemptions for error 1235 sum to 5.3%, and `'converting` and `NULLIF of` are broad entries of the list of refusals.
-
-## Open leads from the tests of 6f7433a and 1fe99c1
-
-Seen, without a script of their own:
-
-- `(SELECT 0x41) * 3` is 0 instead of 195. A `TIMESTAMP` literal with seven fractional digits is truncated instead of rounded.
-- `DEFAULT(c)` of an expression default is accepted; MySQL gives 3773.
-- The dump of an old table with `TIME'839:00:00'` in an expression gets 1525.
+- `'converting` and `NULLIF of` are broad entries of the list of refusals.

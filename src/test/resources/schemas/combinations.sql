@@ -16,6 +16,11 @@ CREATE TABLE collated (id INT PRIMARY KEY, a VARCHAR(5));
 ALTER TABLE collated ADD b CHAR(1), CONVERT TO CHARACTER SET latin1 COLLATE latin1_bin, COLLATE latin1_swedish_ci;
 CREATE TABLE option_last (id INT PRIMARY KEY, a VARCHAR(5));
 ALTER TABLE option_last CONVERT TO CHARACTER SET latin1, COLLATE latin1_bin;
+CREATE TABLE short_labels (id INT PRIMARY KEY, c ENUM('a', 'b') CHARSET latin1, KEY (c));
+ALTER TABLE short_labels DROP c, ADD c INT;
+ALTER TABLE short_labels DROP c, ADD c ENUM('x', 'y') CHARSET utf8mb4;
+ALTER TABLE short_labels DROP c, ADD c ENUM('x', 'y') CHARSET latin1;
+ALTER TABLE short_labels DROP c, ADD c CHAR(4) CHARSET utf8mb4;
 CREATE TABLE option_first (id INT PRIMARY KEY, a VARCHAR(5));
 ALTER TABLE option_first COLLATE utf8mb4_bin, CONVERT TO CHARACTER SET latin1;
 ALTER TABLE option_first COLLATE latin1_bin, CONVERT TO CHARACTER SET latin1

@@ -2,7 +2,6 @@ package io.quorate.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.quorate.testing.ExpectedFailure;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -275,8 +274,8 @@ class MysqlDifferenceTest extends EngineTestBase {
         first.executeAll("CREATE TABLE u (elapsed TIME)");
         String reply = first.execute("INSERT INTO u VALUES ('20200100T030005')");
 
-        ExpectedFailure.assertStillFails(
-                "bug-control-characters-in-values", () -> assertThat(reply).isEqualTo("ok 1"));
+        assertThat(reply).isEqualTo("ok 1");
+        assertThat(first.execute("SELECT elapsed FROM u")).isEqualTo("03:00:05");
     }
 
     /** Returns a session with the state of {@code first}, as a router restores it. */

@@ -2,6 +2,7 @@ package io.quorate.schema.value;
 
 import io.quorate.schema.Column;
 import io.quorate.schema.ColumnType;
+import io.quorate.schema.ConversionVersion;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.TypeKind;
@@ -136,7 +137,7 @@ public final class Coercion {
     private static Duration coerceTime(Object value, ColumnType type, ZoneId zone, CoercionErrors errors) {
         Duration time = Temporals.toTime(value, zone);
         if (time == null) {
-            return coerceInvalidTime(value, zone, errors);
+            return Temporals.roundTime(coerceInvalidTime(value, zone, errors), type.scale());
         }
         if (time.abs().compareTo(Temporals.MAX_TIME) <= 0) {
             return Temporals.roundTime(time, type.scale());
@@ -151,7 +152,16 @@ public final class Coercion {
         if (EMPTY_TIME.matcher(text).matches()) {
             return Duration.ZERO;
         }
-        if (!(value instanceof Number) && (UNCHECKED_TIME.matcher(text).matches() || Temporals.hasOffset(text))) {
+        boolean hasOffset = Temporals.hasOffset(text);
+        if (!(value instanceof Number) && ConversionVersion.getCurrent().isAtLeast(ConversionVersion.V3)) {
+            Duration time = TemporalScanner.parseTimeAfterZeroDate(text);
+            if (time != null) {
+                return time;
+            }
+            TemporalScanner.Prefix<Duration> prefix = TemporalScanner.scanTime(text);
+            hasOffset |= prefix != null && prefix.offset() != null;
+        }
+        if (!(value instanceof Number) && (UNCHECKED_TIME.matcher(text).matches() || hasOffset)) {
             throw SqlException.unsupported("reading " + ValueFormat.describeValue(value, 0) + " as a time");
         }
         errors.reportIncorrectValue("time", value);

@@ -36,6 +36,7 @@ public final class TemporalScanner {
     private int position;
     private int nanos;
     private int fractionDigitCount;
+    private boolean hasDay;
     private boolean hasHour;
     private boolean hasDelimiter;
     private boolean hasSpaceAfterDay;
@@ -82,6 +83,32 @@ public final class TemporalScanner {
         return scanner.readDateTimeFields() ? scanner.fractionDigitCount : 0;
     }
 
+    /** Returns whether {@code text} starts with a date that is valid but for a zero month or day, if it has one. */
+    public static boolean hasDateFields(String text) {
+        TemporalScanner scanner = new TemporalScanner(text, 0);
+        return scanner.readDateTimeFields() && scanner.buildWithoutZeroFields() != null;
+    }
+
+    /** Returns what MySQL stores in a TIME column for a date and time with a zero month or day, or null for other text. */
+    static @Nullable Duration parseTimeAfterZeroDate(String text) {
+        TemporalScanner scanner = new TemporalScanner(text, 0);
+        scanner.skipCharacter('-');
+        TemporalScanner date = scanner.scanLeadingDateTime();
+        if (date == null || (date.fields[MONTH] != 0 && date.fields[DAY] != 0)) {
+            return null;
+        }
+        long dayCount = date.fields[DAY];
+        Prefix<Duration> time = date.createPrefix(Temporals.getTimeOfDay(date.buildWithoutZeroFields()));
+        return time != null && time.isWholeLocalValue() ? time.value().plusDays(dayCount) : null;
+    }
+
+    /** Replaces a zero month or day by 1, and returns null if the fields are still invalid. */
+    private @Nullable LocalDateTime buildWithoutZeroFields() {
+        fields[MONTH] = Math.max(fields[MONTH], 1);
+        fields[DAY] = Math.max(fields[DAY], 1);
+        return hasDay ? buildDateTime() : null;
+    }
+
     /** Returns a scanner that has read the remaining text as a date and time, or null if that text can only be a time. */
     private @Nullable TemporalScanner scanLeadingDateTime() {
         if (text.length() - position < Temporals.MIN_DATE_TIME_LENGTH) {
@@ -109,6 +136,7 @@ public final class TemporalScanner {
         int yearWidth = compactLength == 4 || compactLength == 8 || compactLength >= 14 ? 4 : 2;
         for (int field = YEAR; field <= SECOND && isDigitAt(0); field++) {
             int start = position;
+            hasDay = field >= DAY;
             hasHour = field >= HOUR;
             fields[field] = readNumber(!isCompact ? Integer.MAX_VALUE : field == YEAR ? yearWidth : 2);
             if (field == YEAR && (isCompact ? yearWidth : position - start) == 2) {

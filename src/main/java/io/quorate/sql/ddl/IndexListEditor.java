@@ -198,7 +198,7 @@ final class IndexListEditor {
         }
         long size = TableValidator.getValueSize(oldType);
         long characterSize = oldType.collation().getCharacterSet().getMaxBytesPerCharacter();
-        return size == oldType.getMaxLabelLength() * characterSize ? 0 : (int) (size / characterSize);
+        return !isRedeclared && size == oldType.getMaxLabelLength() * characterSize ? 0 : (int) (size / characterSize);
     }
 
     private Optional<Column> findColumn(String name) {

@@ -308,15 +308,25 @@ public record Comparison(Domain domain, Collation collation, String operation, i
         }
         String text = ValueFormat.describeValue(value, 0);
         boolean allowsZeroDate = LIST_OPERATIONS.contains(operation) || !context.hasSqlMode(SqlMode.NO_ZERO_DATE);
+        String message = "Incorrect DATETIME value: '" + text + "'";
+        boolean isInvalidText = value instanceof Text && context.hasSqlMode(SqlMode.NO_ZERO_DATE);
         if (value.equals(0L) || (allowsZeroDate && ZERO_DATE_TEXT.matcher(text).matches())) {
+            if (isInvalidText) {
+                context.reportZeroDate(new SqlException(ErrorCode.TRUNCATED_INCORRECT_VALUE, message));
+            }
             return ZERO_DATE;
+        }
+        if (isInvalidText
+                && operation.equals("IN")
+                && context.hasSqlMode(SqlMode.NO_ZERO_IN_DATE)
+                && !context.usesVersion2Results()) {
+            context.reportInvalidData(new SqlException(ErrorCode.TRUNCATED_INCORRECT_VALUE, message));
         }
         if (value instanceof Number
                 || LIST_OPERATIONS.contains(operation)
                 || !context.hasSqlMode(SqlMode.NO_ZERO_IN_DATE)) {
             throw SqlException.unsupported("comparing a date with " + text + ", which is not a date");
         }
-        String message = "Incorrect DATETIME value: '" + text + "'";
         if (!context.usesVersion2Results()) {
             // A write fails on this warning first.
             context.reportInvalidData(new SqlException(ErrorCode.TRUNCATED_INCORRECT_VALUE, message));

@@ -33,6 +33,11 @@ public interface EvaluationContext {
     /** Throws {@code condition} in a write in strict mode, and otherwise adds it as a warning. */
     void reportInvalidData(SqlException condition);
 
+    /** Like {@link #reportInvalidData}, for a zero date in IN, BETWEEN or CASE. */
+    default void reportZeroDate(SqlException condition) {
+        reportInvalidData(condition);
+    }
+
     /** Returns the values that are computed once in an execution, by the identity of their evaluator. */
     Map<Evaluator, @Nullable Object> getConstantCache();
 

@@ -190,9 +190,12 @@ record FunctionCall(Node.Call syntax, List<Expression> arguments, Binding bindin
 
     /** Like {@link #getTemporalScale}, for a date and time, in which a period can also delimit fields. */
     int getDateTimeScale(int index) {
-        return findConstant(index) instanceof Text literal && !binding.usesVersion2Types()
+        if (!(findConstant(index) instanceof Text literal) || binding.usesVersion2Types()) {
+            return getTemporalScale(index);
+        }
+        return TemporalScanner.hasDateFields(literal.toString())
                 ? Math.min(TemporalScanner.countFractionDigits(literal.toString()), ColumnType.MAX_TEMPORAL_SCALE)
-                : getTemporalScale(index);
+                : ColumnType.MAX_TEMPORAL_SCALE;
     }
 
     FunctionCall mapArguments(UnaryOperator<Expression> function) {

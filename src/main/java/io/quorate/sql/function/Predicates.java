@@ -23,6 +23,7 @@ import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Comparison and logical operators in three-valued logic. */
@@ -96,9 +97,25 @@ final class Predicates {
         }
         if (call.findLiteral(index) instanceof Text) {
             call.binding().evaluateConstant(key);
-        } else if (call.syntax().arguments().get(index) instanceof Node.Parameter
-                && call.getArgument(index).getKind().isText()) {
+        }
+        // MySQL converts the bounds of BETWEEN only for a row.
+        if (isTextLiteral(call, index) && !call.getName().equals("BETWEEN")) {
             call.binding().addLiteralCheck(context -> checkExtractedDateLiteral(key, context));
+        }
+    }
+
+    /** A parameter counts, because the literals of a text statement become parameters. */
+    private static boolean isTextLiteral(FunctionCall call, int index) {
+        Node argument = call.syntax().arguments().get(index);
+        return (argument instanceof Node.Literal || argument instanceof Node.Parameter)
+                && call.getArgument(index).getKind().isText();
+    }
+
+    /** MySQL converts a list of date literals before it reads a row. */
+    private static void checkDateList(FunctionCall call, Comparison comparison, List<Expression> keys) {
+        if (comparison.domain() == Comparison.Domain.DATETIME
+                && IntStream.range(1, call.arguments().size()).allMatch(index -> isTextLiteral(call, index))) {
+            call.binding().addLiteralCheck(context -> keys.forEach(key -> checkExtractedDateLiteral(key, context)));
         }
     }
 
@@ -194,10 +211,10 @@ final class Predicates {
         if (isConstantList) {
             list.stream()
                     .collect(Collectors.groupingBy(comparisons, LinkedHashMap::new, Collectors.toList()))
-                    .forEach((comparison, group) -> tests.add(bindMembership(operand, group, comparison)));
+                    .forEach((comparison, group) -> tests.add(bindMembership(call, operand, group, comparison)));
         } else {
-            list.forEach(
-                    candidate -> tests.add(bindMembership(operand, List.of(candidate), comparisons.apply(candidate))));
+            list.forEach(candidate ->
+                    tests.add(bindMembership(call, operand, List.of(candidate), comparisons.apply(candidate))));
         }
         return tests.size() == 1 ? tests.getFirst() : bindConnective(call, tests, true);
     }
@@ -243,8 +260,10 @@ final class Predicates {
         }
     }
 
-    private static Expression bindMembership(Expression operand, List<Expression> candidates, Comparison comparison) {
+    private static Expression bindMembership(
+            FunctionCall call, Expression operand, List<Expression> candidates, Comparison comparison) {
         List<Expression> keys = candidates.stream().map(comparison::createKey).toList();
+        checkDateList(call, comparison, keys);
         return bindKeyMembership(comparison.createKey(operand), keys);
     }
 

@@ -123,11 +123,13 @@ final class StringSearchFunctions {
         String allMembers = list.getKind() == TypeKind.SET && list.isColumn()
                 ? String.join(",", list.type().enumValues())
                 : null;
+        boolean isLatin1 = call.mergeCollations(call.arguments()).getCharacterSet() == CharacterSet.LATIN1;
         return bindSearch(call, (arguments, order) -> {
-            // MySQL finds no target that is longer than the list, even if the collation ignores the excess.
-            int position = arguments.getBytes(0).length > arguments.getBytes(1).length
-                    ? 0
-                    : findInSet(arguments, arguments.getString(1), order);
+            // MySQL finds no target that has more bytes than the list, even if the collation ignores the excess.
+            boolean exceedsList = isLatin1 && !arguments.context().usesVersion2Results()
+                    ? arguments.getString(0).length() > arguments.getString(1).length()
+                    : arguments.getBytes(0).length > arguments.getBytes(1).length;
+            int position = exceedsList ? 0 : findInSet(arguments, arguments.getString(1), order);
             return position == 0 || allMembers == null ? position : findInSet(arguments, allMembers, order);
         });
     }

@@ -6,6 +6,7 @@ import static io.quorate.sql.function.ArgumentType.DECIMAL;
 import static io.quorate.sql.function.ArgumentType.INTEGER;
 import static io.quorate.sql.function.ArgumentType.STRING;
 import static io.quorate.sql.function.ArgumentType.TIME;
+import static java.util.Objects.requireNonNullElse;
 
 import io.quorate.schema.ColumnType;
 import io.quorate.schema.TypeKind;
@@ -17,6 +18,7 @@ import io.quorate.sql.expression.Evaluator;
 import io.quorate.sql.expression.Expression;
 import io.quorate.sql.expression.ResultLimits;
 import io.quorate.sql.expression.Types;
+import io.quorate.sql.syntax.Node;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.Duration;
@@ -28,6 +30,7 @@ import java.time.ZoneOffset;
 import java.time.temporal.ChronoField;
 import java.time.temporal.ChronoUnit;
 import java.time.temporal.IsoFields;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
@@ -243,7 +246,7 @@ public final class TemporalFunctions {
         int scale = call.getDateTimeScale(0);
         Expression operand = call.getArgument(0).getKind() == TypeKind.TIMESTAMP
                 ? call.getArgument(0)
-                : Conversions.toDateTime(call.getArgument(0));
+                : convertUnixTimeOperand(call);
         ColumnType type = scale == 0 ? ColumnType.BIGINT : Types.createDecimalType(MAX_UNIX_TIME.precision(), scale);
         return operand.mapValue(type, (value, context) -> {
                     Instant instant = value instanceof LocalDateTime local
@@ -259,6 +262,24 @@ public final class TemporalFunctions {
                             call.getName());
                 })
                 .mapEvaluator(Evaluator.Truncated::new);
+    }
+
+    /** Replaces an invalid date by one before the epoch, because the Unix time of both is 0. */
+    private static Expression convertUnixTimeOperand(FunctionCall call) {
+        Expression operand = call.getArgument(0);
+        // In MySQL, a nullable IF or CASE becomes NULL itself if its result is not a date.
+        if (operand.nullable()
+                && call.syntax().arguments().getFirst() instanceof Node.Call selection
+                && List.of("IF", "CASE", "SIMPLE CASE").contains(selection.name())) {
+            return Conversions.toDateTime(operand);
+        }
+        Expression converter = Conversions.toDateTime(Expression.ofColumn(operand.type(), false, 0));
+        return operand.mapValue(
+                        converter.type(),
+                        (value, context) -> requireNonNullElse(
+                                converter.evaluate(new Object[] {value}, context), LocalDateTime.of(1, 1, 1, 0, 0)))
+                .withNullable(operand.nullable() || converter.nullable())
+                .cacheIfConstant();
     }
 
     /** MySQL keeps the fractional seconds of a time that a transition skips. */

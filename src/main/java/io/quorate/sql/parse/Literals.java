@@ -124,9 +124,13 @@ final class Literals {
         if (value == null || (kind == TypeKind.DATE) == Temporals.hasTimeAfterDate(text)) {
             throw createTemporalError(kind, text);
         }
+        LocalDateTime rounded = Temporals.roundDateTime(value, ColumnType.MAX_TEMPORAL_SCALE);
+        if (rounded.getYear() > Temporals.MAX_YEAR) {
+            throw createTemporalError(kind, text);
+        }
         return kind == TypeKind.DATE
                 ? Node.Literal.of(value.toLocalDate())
-                : createTemporalLiteral(value, kind, TemporalScanner.countFractionDigits(text));
+                : createTemporalLiteral(rounded, kind, TemporalScanner.countFractionDigits(text));
     }
 
     private static Node parseTime(String text) {

@@ -44,8 +44,15 @@ final class Subqueries {
             throw new SqlException(ErrorCode.OPERAND_COLUMN_COUNT, "Operand should contain 1 column(s)");
         }
         Expression column = Expression.ofColumn(plan.columns().getFirst().type(), true, 0);
+        boolean isHexadecimal = isHexadecimalLiteral(query, plan);
+        if (isHexadecimal) {
+            column = column.withCoercibility(Coercibility.HEXADECIMAL);
+        }
         if (!(node instanceof Node.InSubquery in)) {
             Expression scalar = createExpression(column.type(), constant, plan.rows(), 2, Subqueries::getOnlyValue);
+            if (isHexadecimal) {
+                return scalar.withCoercibility(Coercibility.HEXADECIMAL);
+            }
             // MySQL replaces a query without a table by its item, so a decimal variable keeps its own scale.
             boolean hasVariableScale =
                     query.from() == null && plan.outputs().getFirst().evaluator() instanceof Evaluator.VariableScale;
@@ -62,6 +69,17 @@ final class Subqueries {
                         keys,
                         Long.MAX_VALUE,
                         rows -> KeySet.of(rows.stream().map(row -> row[0]).toArray())));
+    }
+
+    /** Returns whether MySQL replaces {@code query} by a hexadecimal or bit literal, which is also a number. */
+    private static boolean isHexadecimalLiteral(Statement.Select query, QueryPlan plan) {
+        Node where = query.selection().where();
+        return plan.outputs().getFirst().coercibility() == Coercibility.HEXADECIMAL
+                && query.from() == null
+                && query.having() == null
+                && (where == null
+                        || !where.containsNode(
+                                node -> node instanceof Node.ColumnName || node instanceof Node.UserVariable));
     }
 
     private static @Nullable Object getOnlyValue(List<@Nullable Object[]> rows) {

@@ -138,6 +138,10 @@ final class Execution implements ExecutionContext, StatementContext {
 
     /** Makes invalid data an error if the session is in strict mode. */
     void enforceStrictMode() {
+        if (!strict && isStrictMode() && getWarningCount() > 0) {
+            // A constant that planning has computed with a warning must fail when the write uses it.
+            getConstantCache().clear();
+        }
         strict = isStrictMode();
     }
 

@@ -2,6 +2,7 @@ package io.quorate.sql.stored;
 
 import io.quorate.schema.Collation;
 import io.quorate.schema.ConversionVersion;
+import io.quorate.schema.SqlException;
 import io.quorate.schema.value.Binary;
 import io.quorate.schema.value.Temporals;
 import io.quorate.schema.value.Text;
@@ -35,6 +36,10 @@ interface SessionlessContext extends EvaluationContext {
             throw StoredFunctions.createUnsupportedError("reading a string with a time zone offset as a date");
         }
     }
+
+    /** Earlier releases accepted such an expression, so the dump of their table must load. */
+    @Override
+    default void reportZeroDate(SqlException condition) {}
 
     @Override
     default boolean hasSqlMode(SqlMode mode) {

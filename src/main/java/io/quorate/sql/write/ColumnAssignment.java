@@ -39,18 +39,30 @@ record ColumnAssignment(int position, @Nullable Evaluator source) {
             }
             int position = targets.getPosition(name, CLAUSE);
             if (call.name().equals("DEFAULT")) {
-                Column column = table.getColumn(position);
-                if (column.defaultValue() instanceof ColumnDefault.Dropped
-                        || (column.defaultValue() instanceof ColumnDefault.None && !column.nullable())) {
-                    throw RowEditor.createNoDefaultError(column);
-                }
-                return scope.bindColumn(position)
-                        .withEvaluator((_, context) -> RowEditor.getDefaultValue(column, context));
+                return scope.bindColumn(position).withEvaluator(bindDefaultFunction(table.getColumn(position)));
             }
             return scope.equals(targets)
                     ? binder.bindNode(Node.Literal.NULL)
                     : scope.bindColumn(position + table.getColumnCount());
         });
+    }
+
+    /** Unlike the keyword DEFAULT, the function computes no default. */
+    private static Evaluator bindDefaultFunction(Column column) {
+        return switch (column.defaultValue()) {
+            case ColumnDefault.Dropped _ -> throw RowEditor.createNoDefaultError(column);
+            case ColumnDefault.None _ when !column.nullable() -> throw RowEditor.createNoDefaultError(column);
+            case ColumnDefault.ConstantExpression _, ColumnDefault.Call _ ->
+                throw new SqlException(
+                        ErrorCode.DEFAULT_FUNCTION_OF_EXPRESSION,
+                        "DEFAULT function cannot be used with the default value expression of column '%s'"
+                                .formatted(column.name()));
+            case ColumnDefault.CurrentTimestamp _ when column.nullable() -> (_, _) -> null;
+            case ColumnDefault.CurrentTimestamp _ ->
+                throw SqlException.unsupported(
+                        "the zero date 0000-00-00, which DEFAULT(%s) returns; use DEFAULT".formatted(column.name()));
+            default -> (_, context) -> RowEditor.getDefaultValue(column, context);
+        };
     }
 
     /** Throws error 3105 if one of {@code assignments} gives a generated column a value other than DEFAULT. */
