@@ -72,6 +72,12 @@ final class ComparisonReport {
                         () -> differences.size() + " differences, of which the first is " + differences.getFirst())
                 .isEmpty();
         assertThat(matchCount).isPositive();
+        assertThat(refusalCounts.values().stream()
+                                .mapToDouble(Integer::doubleValue)
+                                .sum()
+                        / statementCount)
+                .as("fraction of listed and unlisted errors 1235")
+                .isLessThanOrEqualTo(Exemption.UNSUPPORTED.maxFraction);
         exemptionCounts.forEach((exemption, count) -> assertThat((double) count / statementCount)
                 .as("fraction of %s", exemption)
                 .isLessThanOrEqualTo(exemption.maxFraction));

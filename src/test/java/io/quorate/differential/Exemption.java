@@ -4,7 +4,7 @@ package io.quorate.differential;
 enum Exemption {
     /** Quorate answered with error 1235, for a feature in {@code differential/unsupported.txt}. */
     UNSUPPORTED(0.05),
-    /** Quorate answered with error 1235 for any other feature. */
+    /** Quorate answered with error 1235 for any other feature. This also counts toward the limit of {@link #UNSUPPORTED}. */
     UNLISTED_UNSUPPORTED(0.003),
     /** Quorate answered a mutated statement, or one that was generated for its rare syntax, with error 1235. */
     UNSUPPORTED_SYNTAX(0.15),
