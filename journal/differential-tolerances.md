@@ -14,7 +14,7 @@ The changed test classes are `DataStatementGenerator`, `ExpressionGenerator`, `D
 | `sql_safe_updates`: no fractional upper bound in `BETWEEN` | Generated, as is `LAST_INSERT_ID(2)` | [Fixed refusals](bug-safe-updates-refuses-more.md), and those below |
 | No parameters in select lists | Quorate gets integers and plain strings as parameters, and MySQL their literals | [A negative value for an unsigned result](bug-prepared-result-has-wrong-signedness.md), now fixed. Other literals stay, because their text decides a type, as in `TIME('12:00:00.5')` and `ROUND(x, 2)`. |
 | Insert ids, and the signedness and scale of computed columns, were not compared | Compared | Nothing |
-| Any error 1235 passed, up to 5% | Only the features in `unsupported.txt` do; all others together may reach 0.3% | No unexpected refusal |
+| Any error 1235 passed, up to 5% | Only the features in `unsupported.txt` do; all others together may reach 0.3%, and both kinds 5% | No unexpected refusal |
 | Nine errors of `ALTER TABLE` were interchangeable, up to 0.2% | 0.1% each for MySQL's 1265 in place of 1138, and for the rest | In about 80 seeds, ten of the first kind, and seven in which the servers reported different faults of the table |
 
 Temporary scripts covered three more:
@@ -31,14 +31,16 @@ Temporary scripts covered three more:
 
 | Statement | MySQL | MySQL, equivalent statement |
 |---|---|---|
-| `WHERE d > -0.4`, for a `DECIMAL(10,0)` of 0 | No row | True in a select list, and with `d + 0` |
+| `WHERE d > -0.4` or `-0.4e0`, for a `DECIMAL(10,0)` of 0 | No row | True in a select list, and with `d + 0` |
 | `u IN (0, '18446744073709551616')`, for a `BIGINT UNSIGNED` of 2^64 - 1 | Finds it, by comparing doubles | No row with `=` |
 | `t IN ('00:00:00', DATE '9998-12-31')`, for a `TIME` of 0 | No row | Finds it with `=` |
 | `GROUP BY` or `DISTINCT` of '' and '\0 \0' under `utf8mb4_unicode_ci` | Two groups | One with `SQL_BIG_RESULT`, and `=` finds them equal |
+| `t BETWEEN DATE '1970-01-01' AND DATE '1970-01-01'`, for a `TIME` of 0 | True | `NOT BETWEEN` is true too, and a wider range false |
 | A negative parameter compared with a `BIT(64)` or `YEAR` | Reads it as unsigned | Not for the literal, so the filters with other types are sent as text |
 
-After a difference in one of the first three forms, the test sends MySQL the equivalent statement (`EquivalentStatements`), and passes only if that gives Quorate's answer.
+After a difference in one of the first five forms, the test sends MySQL the equivalent statement (`EquivalentStatements`), and passes only if that gives Quorate's answer.
 It adds 0 only to an integer or `DECIMAL` column, and expands only a list for a `BIGINT UNSIGNED` or `TIME`: a reviewer showed that `+ 0` changes the answer for `DATETIME`, `YEAR` and `JSON`.
+Generated `GROUP BY` queries always have `SQL_BIG_RESULT`; `COUNT(DISTINCT)` of a `TEXT` column is replaced by a count of such groups.
 `REFERENCE_CONTRADICTION` bounds this at 0.2%.
 
 For the same reason MySQL runs without index ranges. Its indexes and its `=` disagree, and Quorate's must agree.
@@ -67,7 +69,7 @@ An earlier run showed that MySQL refuses to make the first unique `NOT NULL` key
 
 ## Fresh seeds
 
-The runs below 1,100,000 preceded `REFERENCE_CONTRADICTION`. The grouping of '' and '\0 \0' still has no exemption.
+The runs below 1,100,000 preceded `REFERENCE_CONTRADICTION`.
 
 | Test | Seeds | Statements | Differences |
 |---|---|---|---|
@@ -85,4 +87,4 @@ The runs below 1,100,000 preceded `REFERENCE_CONTRADICTION`. The grouping of '' 
 | All others | The same | 100 seeds | None |
 
 Seeds 1,200,000 to 1,200,039 did not pass on about b226c6c. They showed [one bug](bug-ignore-accepts-missing-default.md), 0.14% of `OTHER_ROW_ERROR` among stored expressions against a bound of 0.1%, and two differences
-of queries. The first, in seed 1,200,015, is MySQL's `c < -0.27e0` for a `DECIMAL` of 0, which no exemption covers. The second was not read.
+of queries. Both are in the second table: `c < -0.27e0` for a `DECIMAL` of 0, and a `TIME` between equal dates. Four of the five other row errors were [a bug](bug-migration-reports-arbitrary-row.md).

@@ -16,13 +16,20 @@ final class EquivalentStatements {
     private static final String QUERY = "(?s)(SELECT \\* FROM t(?: FORCE INDEX \\(\\w+\\))? WHERE )%s( ORDER BY [^']*)";
     private static final Pattern LIST_QUERY =
             Pattern.compile(QUERY.replace("%s", "(\\w+) IN \\(((?:" + LITERAL + "(?:, )?)++)\\)"));
-    private static final Pattern FRACTION_QUERY = Pattern.compile(QUERY.replace("%s", "(\\w+) ([<=>]+ -?\\d+\\.\\d+)"));
+    private static final Pattern FRACTION_QUERY =
+            Pattern.compile(QUERY.replace("%s", "(\\w+) ([<=>]+ -?\\d+(?:\\.\\d+(?:e-?\\d+)?|e-\\d+))"));
+    private static final Pattern EQUAL_DATES_QUERY =
+            Pattern.compile(QUERY.replace("%s", "(\\w+) BETWEEN ((?:DATE|TIMESTAMP) '[^']*') AND \\3"));
+    private static final Pattern DISTINCT_COUNT_QUERY = Pattern.compile(
+            "(?s)(SELECT COUNT\\(\\*\\) a, COUNT\\((\\w+)\\) b, )COUNT\\(DISTINCT \\2\\)( c.*? FROM t WHERE (.*))");
     private static final Pattern INSERT = Pattern.compile(
             "(?s)((?:INSERT|REPLACE) INTO t \\([\\w, ]+)\\) VALUES (.*?)\\)( ON DUPLICATE KEY UPDATE .*|)");
     private static final Pattern OMITTED_COLUMN = Pattern.compile("Field '(\\w+)'");
 
+    private static final String TIME_TYPES = "time(\\(\\d\\))?";
+
     /** The types for which MySQL's IN is known to contradict its equalities. */
-    private static final String LIST_TYPES = "bigint unsigned|time(\\(\\d\\))?";
+    private static final String LIST_TYPES = "bigint unsigned|" + TIME_TYPES;
 
     /** The types that {@code column + 0} compares like {@code column}, which DATETIME, YEAR and JSON do not. */
     private static final String EXACT_NUMERIC_TYPES = "(decimal|(tiny|small|medium|big)?int)\\b.*";
@@ -44,6 +51,19 @@ final class EquivalentStatements {
         Matcher fraction = FRACTION_QUERY.matcher(sql);
         if (fraction.matches() && columnTypes.apply(fraction.group(2)).matches(EXACT_NUMERIC_TYPES)) {
             return Optional.of(fraction.replaceFirst("$1$2 + 0 $3$4"));
+        }
+        // With one date as both bounds, MySQL can find a TIME both BETWEEN and NOT BETWEEN them.
+        Matcher range = EQUAL_DATES_QUERY.matcher(sql);
+        if (range.matches() && columnTypes.apply(range.group(2)).matches(TIME_TYPES)) {
+            return Optional.of(range.replaceFirst("$1($2 NOT BETWEEN $3 AND $3) = 0$4"));
+        }
+        // MySQL's hash table separates some strings that its = operator and its sort find equal.
+        Matcher count = DISTINCT_COUNT_QUERY.matcher(sql);
+        if (count.matches() && columnTypes.apply(count.group(2)).endsWith("text")) {
+            String groups =
+                    "SELECT /*+ NO_INDEX(t) */ SQL_BIG_RESULT COUNT(%1$s) n FROM t WHERE %2$s GROUP BY %1$s HAVING n > 0"
+                            .formatted(count.group(2), count.group(4));
+            return Optional.of(count.group(1) + "(SELECT COUNT(*) FROM (" + groups + ") g)" + count.group(3));
         }
         // MySQL computes generated columns from the zero value of an omitted column before it reports that column.
         Matcher insert = INSERT.matcher(sql);

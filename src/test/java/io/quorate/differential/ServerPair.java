@@ -118,6 +118,9 @@ final class ServerPair {
         }
         boolean matches = expected.matches(actual);
         exemption = matches ? exemption : findExemption(sql, expected, actual);
+        if (exemption == Exemption.OTHER_ROW_ERROR) {
+            System.out.printf("other row error: %s%n  %s%n  %s%n  %s%n", sql, expected, actual, context);
+        }
         if (exemption != null) {
             report.addExemption(exemption);
         } else if (matches) {

@@ -117,6 +117,25 @@ class StatementDifferentialIT {
         }
     }
 
+    @Test
+    void answersAsEquivalentStatementWhereMysqlContradictsItself() throws SQLException {
+        try (Connection quorate = CLUSTER.connectToPrimary("g1");
+                Connection mysql = MYSQL.openConnection()) {
+            ServerPair servers = new ServerPair(quorate, mysql, "contradictions", new ComparisonReport());
+            """
+            CREATE TABLE t (id INT PRIMARY KEY, d DECIMAL(1,0), m TIME, s TEXT COLLATE utf8mb4_unicode_ci)
+            INSERT INTO t VALUES (1, 0, 0, ''), (2, -1, 1, '\\0 \\0'), (3, NULL, NULL, NULL)
+            SELECT * FROM t WHERE d < -0.27e0 ORDER BY id
+            SELECT * FROM t WHERE m BETWEEN DATE '1970-01-01' AND DATE '1970-01-01' ORDER BY id
+            SELECT COUNT(*) a, COUNT(s) b, COUNT(DISTINCT s) c FROM t WHERE id > 0
+            """.lines().forEach(sql -> assertThat(servers.compareStatement(sql, false, ""))
+                    .as(sql)
+                    .isNotInstanceOf(Outcome.Failure.class));
+
+            assertThat(servers.getDifferenceCount()).isZero();
+        }
+    }
+
     /** The driver sends UTF-8 under each setting. */
     @Test
     void convertsStringAfterIntroducedLiteralAsMysql() throws SQLException {
