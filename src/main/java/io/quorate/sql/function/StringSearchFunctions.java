@@ -126,7 +126,7 @@ final class StringSearchFunctions {
         boolean isLatin1 = call.mergeCollations(call.arguments()).getCharacterSet() == CharacterSet.LATIN1;
         return bindSearch(call, (arguments, order) -> {
             // MySQL finds no target that has more bytes than the list, even if the collation ignores the excess.
-            boolean exceedsList = isLatin1 && !arguments.context().usesVersion2Results()
+            boolean exceedsList = (isLatin1 && !arguments.context().usesVersion2Results())
                     ? arguments.getString(0).length() > arguments.getString(1).length()
                     : arguments.getBytes(0).length > arguments.getBytes(1).length;
             int position = exceedsList ? 0 : findInSet(arguments, arguments.getString(1), order);
