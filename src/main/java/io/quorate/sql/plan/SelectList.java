@@ -116,10 +116,13 @@ record SelectList(List<Statement.SelectItem> items, Scope scope) {
                 .map(Statement.SelectItem::expression)
                 .toList();
         // MySQL takes the first computed item of that name without looking further.
-        if (!matches.isEmpty()
-                && matches.getFirst() instanceof Node.ColumnName
-                && !matches.stream().allMatch(match -> scope.areEquivalent(match, matches.getFirst()))) {
-            throw new SqlException(ErrorCode.AMBIGUOUS_COLUMN, "Column '" + name.name() + "' is ambiguous");
+        for (Node match : matches) {
+            if (!(match instanceof Node.ColumnName)) {
+                return match;
+            }
+            if (!scope.areEquivalent(match, matches.getFirst())) {
+                throw new SqlException(ErrorCode.AMBIGUOUS_COLUMN, "Column '" + name.name() + "' is ambiguous");
+            }
         }
         return matches.isEmpty() ? name : matches.getFirst();
     }
