@@ -126,3 +126,9 @@ Models that wrote none of them read these.
 | `ServerPair`, `Exemption` (5b6009d) | Stricter, although error 1235 may total 5.3% instead of 5%. |
 | `EvaluationBudgetTest` | Stricter. Below group version 3 it expects a crash to discard a build with deferred rows. |
 | `TransactionDifferentialIT`, `AlterTableTest`, `syntax.sql`, `DefinitionCodecTest`, `TestSession`, `conversions.sql` | Intended, as strict. |
+
+## The change of 08203de7
+
+A model that did not write it found `ImportFailureIT.stopsAtTransactionsThatWereNeverLogged` **weaker**. The old test had a race: the source itself reports the GTIDs to a binary log reader
+that is still connecting, with another message. 08203de7 accepted both messages, so the test could pass without `UnloggedGtidMonitor`.
+As that reviewer proposed, it now waits until the source's process list shows both readers of this import waiting for events, and asserts the monitor's `never had: gtids=`.

@@ -406,13 +406,20 @@ class ImportFailureIT {
 
     @Test
     void stopsAtTransactionsThatWereNeverLogged() throws Exception {
-        startAndFollow();
+        // The source itself reports the GTIDs to a reader that is still connecting. Readers of earlier tests have lower
+        // ids.
+        try (Connection source = SOURCE.openConnection()) {
+            startAndFollow();
+            String idleReaderQuery = "SELECT COUNT(*) FROM information_schema.processlist"
+                    + " WHERE id > CONNECTION_ID() AND state LIKE 'Source has sent all binlog%'";
+            ClusterFixture.waitUntil(
+                    "both binary log readers wait for events", () -> queryLong(source, idleReaderQuery) == 2);
+        }
         String gtids = "aaaaaaaa-aaaa-aaaa-aaaa-aaaaaaaaaaaa:1-5";
 
         executeOn(SOURCE, "SET GLOBAL gtid_purged = '+" + gtids + "'");
 
-        // The source itself reports them if a reader of its log is still connecting.
-        assertThat(app.waitForError()).contains(gtids);
+        assertThat(app.waitForError()).contains("never had: gtids=" + gtids);
     }
 
     @Test
