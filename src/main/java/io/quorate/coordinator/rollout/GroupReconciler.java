@@ -97,11 +97,14 @@ record GroupReconciler(GroupGateway gateway, Rollout rollout, GroupTask task, Ro
         if (task.controls().cancelled()) {
             return Optional.empty();
         }
-        // The last observation of the group may precede a restore.
-        return task.controls().paused()
-                        || task.isGroupRestored(gateway.callPrimary(task.group(), NodeApi.STATUS, Empty.INSTANCE))
+        return task.controls().paused() || isGroupRestored()
                 ? Optional.of(new Deferred(null))
                 : order.findWaitReason(task.group()).map(Deferred::new);
+    }
+
+    /** Requests the primary's status, because the last observation of the group may precede a restore. */
+    private boolean isGroupRestored() {
+        return task.isGroupRestored(gateway.callPrimary(task.group(), NodeApi.STATUS, Empty.INSTANCE));
     }
 
     private @Nullable GroupMigration findMigration() {
@@ -165,9 +168,14 @@ record GroupReconciler(GroupGateway gateway, Rollout rollout, GroupTask task, Ro
     }
 
     private GroupMigration sendControls(GroupMigration observed) {
+        List<Action> actions = listMissingControls(observed);
+        // A restore pauses the migration. The round that observes the restore pauses the task too.
+        if ((actions.contains(Action.RESUME) || actions.contains(Action.COMPLETE)) && isGroupRestored()) {
+            return observed;
+        }
         GroupMigration migration = observed;
         try {
-            for (Action action : listMissingControls(observed)) {
+            for (Action action : actions) {
                 migration = sendControl(action, migration.attempt());
             }
         } catch (OperationException e) {

@@ -768,6 +768,23 @@ class RolloutServiceTest {
     }
 
     @Test
+    void keepsRestoredMigrationPausedDespiteOutdatedObservation() {
+        startRollout(0, 1, false);
+        assertRunningGroups("g1");
+
+        groups.restoreGroup("g1", RESTORE_TIME, true);
+        long epoch = groups.observedEpochs.remove("g1");
+        service.advanceRollouts();
+
+        MigrationApi.ShowRequest request = new MigrationApi.ShowRequest("m1");
+        assertThat(groups.callPrimary("g1", MigrationApi.SHOW, request).state()).isEqualTo(State.PAUSED);
+        groups.observedEpochs.put("g1", epoch);
+        service.advanceRollouts();
+        applyControl(Action.RESUME);
+        assertThat(groups.callPrimary("g1", MigrationApi.SHOW, request).state()).isNotEqualTo(State.PAUSED);
+    }
+
+    @Test
     void runsRetryThatFollowsRestore() {
         startRollout(0, 1, false);
         applyControl(Action.CANCEL, "g2");
