@@ -13,3 +13,4 @@ Testing the node's state instead would miss an apply that ends between the error
 **Cost.** None. A direct client of that node gets error 1290 until the apply ends, as before.
 
 **Tests.** `RelaySessionTest.refusesReadSessionOnFormerPrimaryWithUnappliedWrites` and `CommitRepliesTest.failsVisibilityBarrierWithTheErrorOfAnAbandonedCommitAsCause`.
+Both fail without the fix. The script got 46 errors before it and none after it.

@@ -7,6 +7,7 @@ wrong answer or a security hole, on five nodes and a router unless the bug's fil
 |---|---|
 | `drain` accepts a majority without disk space | [Fixed](bug-drain-ignores-disk-space.md) |
 | A coordinator that is paused across a restore resumes the restored migration | [Fixed](bug-coordinator-resumes-restored-migration.md) |
+| `drain` counts a replica that cannot fsync | [Fixed](bug-drain-counts-node-with-stalled-log.md) |
 | `rotate-token` skips a paused node | [Fixed](bug-token-rotation-skips-paused-process.md) |
 | The migrations A, B, A end in layout B | [Fixed](bug-attach-skips-later-migration.md) |
 | The router skips `/*! ... */` | [Fixed](bug-versioned-comment-is-not-scanned.md) |

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param groupId {@link DurableState#NO_GROUP} until the node has joined a group
  * @param baseIndex the index that precedes the first retained entry
+ * @param logStalled whether an fsync of the log has been pending for longer than the stall timeout
  * @param replicas the other members as the primary sees them; empty on any other node
  * @param problem why this node has no primary, if it knows
  */
@@ -19,6 +20,7 @@ public record ReplicationStatus(
         long baseIndex,
         LogPosition lastPosition,
         long durableIndex,
+        boolean logStalled,
         long commitIndex,
         long appliedIndex,
         Membership membership,

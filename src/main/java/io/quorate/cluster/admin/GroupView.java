@@ -33,11 +33,12 @@ public record GroupView(String name, List<NodeView> nodes, List<String> missingM
             return status == null ? "unreachable" : Names.formatConstant(status.state());
         }
 
-        /** Returns whether the group can rely on this node: it is verified, serves and is not drained. */
+        /** Returns whether the group can rely on this node: it is verified, serves, syncs its log and is not drained. */
         public boolean isAvailable() {
             return status != null
                     && status.isServing()
                     && status.trust() == NodeStatus.Trust.VERIFIED
+                    && !status.hasStalledLog()
                     && !status.drained();
         }
 
@@ -122,7 +123,7 @@ public record GroupView(String name, List<NodeView> nodes, List<String> missingM
     /** Returns how many more voters can fail with a verified majority still connected to the primary. */
     public int countFailuresTolerated() {
         long connectedCount = listVoterStatuses(NodeStatus.Trust.VERIFIED).stream()
-                .filter(status -> status.primary() != null)
+                .filter(status -> status.primary() != null && !status.hasStalledLog())
                 .count();
         return Math.max(0, (int) connectedCount - getMajoritySize());
     }

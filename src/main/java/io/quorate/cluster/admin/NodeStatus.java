@@ -85,12 +85,15 @@ public record NodeStatus(
      *
      * @param diskAlmostFull whether less than the reserve is free, so that the node allows no growth; null on a node of an
      *     earlier release
+     * @param logStalled whether an fsync of the log hangs, so that the node acknowledges no writes; null on a node of an
+     *     earlier release
      * @param hostLoad null if the node cannot measure it
      */
     public record Resources(
             long diskFreeBytes,
             long diskTotalBytes,
             @Nullable Boolean diskAlmostFull,
+            @Nullable Boolean logStalled,
             Instant certificateExpiry,
             @Nullable HostLoad hostLoad) {}
 
@@ -113,6 +116,10 @@ public record NodeStatus(
     /** Returns whether the node is the primary, or follows it and serves reads. */
     public boolean isServing() {
         return state == State.RUNNING || state == State.STREAMING || state == State.LAGGING;
+    }
+
+    public boolean hasStalledLog() {
+        return Boolean.TRUE.equals(resources.logStalled());
     }
 
     /** Returns whether the node is verified, serves and does not lag. */

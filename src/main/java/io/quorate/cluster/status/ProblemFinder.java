@@ -202,6 +202,9 @@ final class ProblemFinder {
             addNodeProblem(id, "drained", "quorate undrain --node " + id);
         }
         status.alerts().forEach(alert -> addNodeProblem(id, alert.description(), alert.command()));
+        if (status.hasStalledLog()) {
+            addNodeProblem(id, "an fsync of its log hangs, so it acknowledges no writes; check its disk", null);
+        }
         checkResources(id, status.resources());
     }
 

@@ -54,12 +54,12 @@ final class StatusReader {
                         .map(StatusReader::describeMember)
                         .toList(),
                 node.alerts().get(),
-                measureResources(),
+                measureResources(replication),
                 node.traffic().sampleTraffic(),
                 node.usageMarker().getUsage());
     }
 
-    private NodeStatus.Resources measureResources() {
+    private NodeStatus.Resources measureResources(ReplicationStatus replication) {
         File disk = node.config().dataDirectory().toFile();
         // As in df, blocks that are reserved for other users do not count toward the size.
         long usableBytes = disk.getUsableSpace();
@@ -68,6 +68,7 @@ final class StatusReader {
                 usableBytes,
                 usedBytes + usableBytes,
                 node.diskMeter().isAlmostFull(),
+                replication.logStalled(),
                 node.tls().getCertificateExpiry(),
                 hostLoad.sampleLoad());
     }

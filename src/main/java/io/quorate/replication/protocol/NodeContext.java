@@ -132,8 +132,12 @@ final class NodeContext {
         return appliedIndex < log.getOutline().getBaseIndex();
     }
 
+    boolean isLogStalled() {
+        return log.getSyncs().getOldestRequestAgeMillis(nowMillis) > settings.stallTimeoutMillis();
+    }
+
     Readiness getReadiness() {
-        if (log.getSyncs().getOldestRequestAgeMillis(nowMillis) > settings.stallTimeoutMillis()) {
+        if (isLogStalled()) {
             return Readiness.UNABLE;
         }
         return hostReadiness.compareTo(Readiness.DEPRIORITIZED) < 0

@@ -391,6 +391,7 @@ public final class ReplicationEngine implements ReplicationProtocol {
                 report.basePosition().index(),
                 report.lastPosition(),
                 node.log.getSyncs().getDurableIndex(),
+                node.isLogStalled(),
                 report.commitIndex(),
                 node.appliedIndex,
                 node.getMembership(),

@@ -22,6 +22,7 @@ public final class GroupViewBuilder {
     private final Set<Integer> unreachable = new HashSet<>();
     private final Set<Integer> drained = new HashSet<>();
     private final Set<Integer> withoutTables = new HashSet<>();
+    private final Set<Integer> withStalledLog = new HashSet<>();
     private final Map<Integer, HostLoad> hostLoads = new HashMap<>();
     private final Map<Integer, NodeStatus.Versions> versions = new HashMap<>();
     private double writesPerSecond;
@@ -55,6 +56,11 @@ public final class GroupViewBuilder {
 
     public GroupViewBuilder setTablesLost(Integer... nodeNumbers) {
         withoutTables.addAll(List.of(nodeNumbers));
+        return this;
+    }
+
+    public GroupViewBuilder setLogStalled(Integer... nodeNumbers) {
+        withStalledLog.addAll(List.of(nodeNumbers));
         return this;
     }
 
@@ -119,7 +125,13 @@ public final class GroupViewBuilder {
                 state == State.LAGGING ? 2.5 : 0,
                 List.of(),
                 List.of(),
-                new NodeStatus.Resources(diskFreeBytes, 1L << 30, false, Instant.MAX, hostLoads.get(number)),
+                new NodeStatus.Resources(
+                        diskFreeBytes,
+                        1L << 30,
+                        false,
+                        withStalledLog.contains(number),
+                        Instant.MAX,
+                        hostLoads.get(number)),
                 new NodeStatus.Traffic(state == State.RUNNING ? writesPerSecond : 0, 0, null, null),
                 null);
         return new GroupView.NodeView(member, status, null);

@@ -25,6 +25,17 @@ class GroupReportTest {
     }
 
     @Test
+    void excludesNodeWithStalledLogFromFailureToleranceAndAvailability() {
+        group.setLogStalled(2);
+
+        assertThat(buildReport().failuresTolerated()).isEqualTo(1);
+        assertThat(buildReport().problems().getFirst().description()).contains("fsync");
+        assertThat(group.build().nodes())
+                .filteredOn(GroupView.NodeView::isAvailable)
+                .hasSize(4);
+    }
+
+    @Test
     void writesUnknownValuesAsNull() {
         group.setUnreachable(5);
 

@@ -204,6 +204,7 @@ class DiskPolicyTest {
                 baseIndex,
                 new LogPosition(1, LAST_INDEX),
                 LAST_INDEX,
+                false,
                 LAST_INDEX,
                 appliedIndex,
                 membership,

@@ -26,6 +26,19 @@ class DiskFaultScenarioTest extends GroupScenario {
     }
 
     @Test
+    void reportsStalledLogOfReplica() {
+        n5.setDiskFault(Machine.DiskFault.STALLED);
+        commitWrites(1);
+        assertThat(n5.getStatus().logStalled()).isFalse();
+
+        group.waitUntil("n5 reports a stalled log", () -> n5.getStatus().logStalled());
+        assertThat(n4.getStatus().logStalled()).isFalse();
+
+        n5.setDiskFault(Machine.DiskFault.NONE);
+        group.waitUntil("n5 reports no stalled log", () -> !n5.getStatus().logStalled());
+    }
+
+    @Test
     void keepsReceivedLogAndTrustAcrossRestart() {
         long lastIndex = getLastIndex(n2);
         group.scheduler.runFor(10);
