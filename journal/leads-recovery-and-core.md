@@ -6,6 +6,7 @@ Two models listed these suspicions without running them. A third followed each b
 |---|---|
 | With three nodes over 2 s behind, the majority overrules the copy that `group repair` chose | [Fixed](bug-repair-skips-absent-nodes.md). `GroupRepairIT.copiesNoSnapshotFromUncomparedNodes` runs this case. |
 | A table that is rewritten twice during a check is not compared | [Fixed](bug-check-skips-table-rewritten-twice.md). |
+| Backups time out under continuous migrations | Unchanged. Each rewrite restarts the comparison of its table, which must fit between two cut-overs. With 40,000 rows rewritten twice a second on five nodes, two runs of `group check` exited with 4 at their timeout of 30 s, as the manual says, and one was `consistent` after 21 s. By the code, a check also ends after 100 plans. `backup create`, which needs a check, was not run again. |
 | Error 1290 follows a successful implicit commit | Fixed [behind a router](bug-committed-transaction-reported-rolled-back.md) and [without one](bug-refusal-after-implicit-commit.md), where it was reproduced. |
 | `group recover` accepts a quarantined node | [Fixed](bug-recover-accepts-quarantined-node.md). |
 | `group recover` is never possible from a left-out survivor whose build has failed or was deleted for disk space | No bug. On five real nodes, a survivor with a deleted build, staged writes and a failed snapshot request refused the recovery. Given space, with and without a restart, it repeated the build alone, and was recovered with every row. A failed build is repeated too (`ShadowBuilder.waitForRetry`); that was only read. |
