@@ -47,6 +47,25 @@ class RareStatementTest extends EngineTestBase {
                 .isEqualTo("1");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "COALESCE(delivery_time, due_date)",
+                "IF(id = 1, due_date, delivery_time)",
+                "IFNULL(delivery_time, IF(id = 1, due_date, NOW()))",
+                "20200103",
+                "'20200103'"
+            })
+    void computesDifferenceOfSelectedDateAndDate(String date) {
+        first.execute("CREATE TABLE orders (id INT PRIMARY KEY, due_date DATE, delivery_time DATETIME)");
+        first.execute("INSERT INTO orders VALUES (1, '2020-01-03', NULL)");
+
+        assertThat(first.execute("SELECT CONCAT(TIMEDIFF(%s, DATE'2020-01-01')) FROM orders".formatted(date)))
+                .isEqualTo("48:00:00");
+        assertThat(first.execute("SELECT TIMEDIFF(%s, NOW()) IS NULL FROM orders".formatted(date)))
+                .isEqualTo("1");
+    }
+
     @Test
     void readsUnusualTimes() {
         assertThat(first.execute("SELECT TIMEDIFF('10:11:12    ', '09:00:00') IS NULL"))

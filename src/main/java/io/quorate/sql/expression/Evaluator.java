@@ -61,6 +61,9 @@ public interface Evaluator {
     record SelectedNumber(@Override Evaluator delegate, Function<UnaryOperator<Expression>, Evaluator> converter)
             implements Delegating {}
 
+    /** Selects among temporal values of several kinds; {@code text} shows the selected one in its own kind. */
+    record SelectedTemporal(@Override Evaluator delegate, Evaluator text) implements Delegating {}
+
     /** Computes a string from literals alone, which MySQL converts to another character set before it reads a row. */
     record ConstantString(@Override Evaluator delegate, Object value) implements Delegating {}
 

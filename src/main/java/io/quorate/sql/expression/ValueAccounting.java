@@ -172,6 +172,8 @@ public final class ValueAccounting {
 
     private static Evaluator wrapKeepingKind(Evaluator evaluator, UnaryOperator<Evaluator> wrapper) {
         return switch (evaluator) {
+            case Evaluator.Converted(Evaluator.SelectedTemporal(Evaluator delegate, Evaluator text), boolean _) ->
+                new Evaluator.Converted(new Evaluator.SelectedTemporal(wrapper.apply(delegate), wrapper.apply(text)));
             case Evaluator.Converted(Evaluator delegate, boolean selectsTemporalLiteral) ->
                 new Evaluator.Converted(wrapper.apply(delegate), selectsTemporalLiteral);
             case Evaluator.Product(Evaluator delegate) -> new Evaluator.Product(wrapper.apply(delegate));

@@ -1,5 +1,6 @@
 package io.quorate.sql.function;
 
+import io.quorate.schema.Collation;
 import io.quorate.schema.ColumnType;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.TypeKind;
@@ -113,7 +114,7 @@ final class ConditionalFunctions {
                         selection,
                         conversion -> selectFrom.apply(
                                 results.stream().map(conversion).toList()));
-            default -> markMixedAlternatives(results, type, selection);
+            default -> markMixedAlternatives(results, type, selection, selectFrom);
         };
         return call.createResult(type, evaluator)
                 .withCoercibility(Expression.deriveFrom(
@@ -126,8 +127,8 @@ final class ConditionalFunctions {
         ColumnType type = Types.findCommonType(call.arguments(), call.getConnectionCollation(), call.getName());
         List<Expression> alternatives = convertAll(call.arguments(), type);
 
-        Evaluator firstValue = (row, context) -> {
-            for (Expression alternative : alternatives) {
+        Function<List<Expression>, Evaluator> selectFrom = candidates -> (row, context) -> {
+            for (Expression alternative : candidates) {
                 Object value = alternative.evaluate(row, context);
                 if (value != null) {
                     return value;
@@ -135,18 +136,38 @@ final class ConditionalFunctions {
             }
             return null;
         };
-        return call.createResult(type, markMixedAlternatives(call.arguments(), type, firstValue))
+        return call.createResult(
+                        type, markMixedAlternatives(call.arguments(), type, selectFrom.apply(alternatives), selectFrom))
                 .withNullable(call.arguments().stream().allMatch(Expression::nullable));
     }
 
+    /** Converts the temporal {@code operand} to text, without widening the alternative that it selects. */
+    static Expression toSelectedText(Expression operand) {
+        Expression text = Conversions.toStringOf(operand, Collation.BINARY);
+        return operand.evaluator() instanceof Evaluator.Converted(Evaluator.SelectedTemporal selected, boolean _)
+                ? text.withEvaluator((row, context) -> context.usesVersion2Results()
+                        ? text.evaluate(row, context)
+                        : selected.text().evaluate(row, context))
+                : text;
+    }
+
     private static Evaluator markMixedAlternatives(
-            List<Expression> alternatives, ColumnType type, Evaluator evaluator) {
+            List<Expression> alternatives,
+            ColumnType type,
+            Evaluator evaluator,
+            Function<List<Expression>, Evaluator> selectFrom) {
         Predicate<TypeKind> keepsNumericValue = kind -> type.kind().isString()
                 ? kind.isString() || kind.isInteger()
                 : kind == type.kind() || (kind != TypeKind.DATE && kind != TypeKind.TIME);
         boolean keepsNumericValues = alternatives.stream()
                 .allMatch(alternative -> keepsNumericValue.test(alternative.getKind())
                         && !(alternative.evaluator() instanceof Evaluator.Converted));
+        if (!keepsNumericValues && type.kind().isTemporal()) {
+            Evaluator text = selectFrom.apply(alternatives.stream()
+                    .map(ConditionalFunctions::toSelectedText)
+                    .toList());
+            return new Evaluator.Converted(new Evaluator.SelectedTemporal(evaluator, text));
+        }
         return keepsNumericValues && type.kind() != TypeKind.JSON
                 ? evaluator
                 : new Evaluator.Converted(

@@ -63,6 +63,8 @@ public final class TemporalFunctions {
             "GMT-0",
             "GMT");
 
+    private static final Pattern DATE_DIGITS = Pattern.compile("[0-9]{8}");
+
     private TemporalFunctions() {}
 
     /** Returns the zone for a value of {@code time_zone}. SYSTEM is UTC on every node. */
@@ -327,34 +329,45 @@ public final class TemporalFunctions {
     }
 
     private static Expression bindTimeDifference(FunctionCall call) {
-        Predicate<Object> hasDate = text -> Temporals.startsWithDate(Conversions.decodeString(text));
-        return call.bindFunction(
-                createType(call, TypeKind.TIME),
-                arguments -> {
-                    Object left = arguments.values()[0];
-                    Object right = arguments.values()[1];
-                    if (hasDate.test(left) != hasDate.test(right)) {
-                        return null;
-                    }
-                    Duration end = parseElapsedTime(arguments.getString(0), hasDate.test(left));
-                    Duration start = parseElapsedTime(arguments.getString(1), hasDate.test(right));
-                    if (end == null || start == null) {
-                        Temporals.refusePartialTime(end == null ? left : right);
-                        return null;
-                    }
-                    if (hasDate.test(left)
-                            && !arguments.context().usesVersion2Results()
-                            && Temporals.hasTimeAfterDate(arguments.getString(0))
-                                    != Temporals.hasTimeAfterDate(arguments.getString(1))) {
-                        return null;
-                    }
-                    if (!hasDate.test(left) && !arguments.context().usesVersion2Results()) {
-                        end = ResultLimits.clampTime(end, arguments.context());
-                        start = ResultLimits.clampTime(start, arguments.context());
-                    }
-                    return ResultLimits.clampTime(end.minus(start), arguments.context());
-                },
-                BYTES);
+        boolean hasDateOperand = call.arguments().stream()
+                .anyMatch(operand -> operand.getKind().isTemporal() && operand.getKind() != TypeKind.TIME);
+        return call.mapArguments(operand ->
+                        operand.getKind().isTemporal() ? ConditionalFunctions.toSelectedText(operand) : operand)
+                .bindFunction(
+                        createType(call, TypeKind.TIME),
+                        arguments -> {
+                            boolean acceptsDigits =
+                                    hasDateOperand && !arguments.context().usesVersion2Results();
+                            Predicate<Object> hasDate = value -> {
+                                String text = Conversions.decodeString(value);
+                                return Temporals.startsWithDate(text)
+                                        || (acceptsDigits
+                                                && DATE_DIGITS.matcher(text).matches());
+                            };
+                            Object left = arguments.values()[0];
+                            Object right = arguments.values()[1];
+                            if (hasDate.test(left) != hasDate.test(right)) {
+                                return null;
+                            }
+                            Duration end = parseElapsedTime(arguments.getString(0), hasDate.test(left));
+                            Duration start = parseElapsedTime(arguments.getString(1), hasDate.test(right));
+                            if (end == null || start == null) {
+                                Temporals.refusePartialTime(end == null ? left : right);
+                                return null;
+                            }
+                            if (hasDate.test(left)
+                                    && !arguments.context().usesVersion2Results()
+                                    && Temporals.hasTimeAfterDate(arguments.getString(0))
+                                            != Temporals.hasTimeAfterDate(arguments.getString(1))) {
+                                return null;
+                            }
+                            if (!hasDate.test(left) && !arguments.context().usesVersion2Results()) {
+                                end = ResultLimits.clampTime(end, arguments.context());
+                                start = ResultLimits.clampTime(start, arguments.context());
+                            }
+                            return ResultLimits.clampTime(end.minus(start), arguments.context());
+                        },
+                        BYTES);
     }
 
     private static @Nullable Duration parseElapsedTime(String text, boolean hasDate) {
