@@ -8,6 +8,8 @@
 
 **Fix.** Such a replica reports to routers that it serves no reads, and resets their connections once, so that they repeat the running reads elsewhere. No message changes.
 
+The first version withdrew every replica when all disks stalled, so that even cached reads got error 1290. A model that tested the fix found that. A replica now withdraws only while it knows a primary.
+
 **Cost.** A stall of over 4 s rolls back the routed read transactions on that replica. A direct client still waits for the disk.
 
 **Test.** `RouterFailoverIT.repeatsReadOfReplicaWhoseDiskHangs`.

@@ -48,7 +48,10 @@ final class NodeStatePublisher {
         }
         Replica replica = backend.replica();
         long writableEpoch = backend.commits().getWritableEpoch();
-        boolean isStalledReplica = writableEpoch == 0 && replica.isDiskStalled();
+        // Without a primary every disk may be stalled, and reads from this node's cache are better than none.
+        boolean isStalledReplica = writableEpoch == 0
+                && replica.isDiskStalled()
+                && replica.getRoleState().primary() != null;
         if (!diskStallHandled.getAndSet(isStalledReplica) && isStalledReplica) {
             diskStallHandler.run();
         }
