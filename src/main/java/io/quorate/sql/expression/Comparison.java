@@ -11,6 +11,7 @@ import io.quorate.schema.value.Temporals;
 import io.quorate.schema.value.Text;
 import io.quorate.schema.value.ValueFormat;
 import io.quorate.sql.SqlMode;
+import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.LocalDateTime;
 import java.util.List;
@@ -34,6 +35,8 @@ public record Comparison(Domain domain, Collation collation, String operation, i
     public enum Domain {
         EXACT,
         DOUBLE,
+        /** A BIGINT column and a floating-point constant, which MySQL compares without rounding the column. */
+        BIGINT,
         STRING,
         DATETIME,
         TIME,
@@ -162,7 +165,18 @@ public record Comparison(Domain domain, Collation collation, String operation, i
                         || (convertsStrings
                                 && operand.constant()
                                 && operand.getKind().isString()));
-        return exact ? Domain.EXACT : Domain.DOUBLE;
+        return exact ? Domain.EXACT : comparesBigintWithConstant(operands, operation) ? Domain.BIGINT : Domain.DOUBLE;
+    }
+
+    private static boolean comparesBigintWithConstant(List<Expression> operands, String operation) {
+        return !LIST_OPERATIONS.contains(operation)
+                && operands.stream()
+                        .anyMatch(operand ->
+                                operand.constant() && operand.getKind().isFloatingPoint())
+                && operands.stream()
+                        .anyMatch(operand -> operand.getKind() == TypeKind.BIGINT
+                                && operand.evaluator() instanceof Evaluator.ColumnValue column
+                                && !column.isAggregate());
     }
 
     /** Returns whether MySQL compares {@code numbers} with a string constant exactly, and not as doubles. */
@@ -218,7 +232,7 @@ public record Comparison(Domain domain, Collation collation, String operation, i
     /** Returns whether this comparison orders the values of {@code type} as its index does. */
     public boolean matchesIndexOrder(ColumnType type) {
         return switch (domain) {
-            case EXACT, DOUBLE, YEAR -> type.kind().isNumeric();
+            case EXACT, DOUBLE, BIGINT, YEAR -> type.kind().isNumeric();
             case STRING -> Types.isStringLike(type) && type.collation() == collation;
             case DATETIME -> type.kind().isTemporal() && type.kind() != TypeKind.TIME;
             case TIME -> type.kind() == TypeKind.TIME;
@@ -229,6 +243,12 @@ public record Comparison(Domain domain, Collation collation, String operation, i
         return switch (domain) {
             case EXACT -> operand.getKind().isString() ? Conversions.toDecimal(operand) : Conversions.toNumber(operand);
             case DOUBLE -> Conversions.toDouble(operand);
+            case BIGINT ->
+                operand.mapValue(
+                        ColumnType.of(TypeKind.DECIMAL),
+                        (value, context) -> operand.getKind().isFloatingPoint() || context.usesVersion2Results()
+                                ? new BigDecimal(((Number) value).doubleValue())
+                                : value);
             case YEAR ->
                 Conversions.toDouble(
                         operand.constant() ? operand.mapValue(operand.type(), Comparison::checkYearConstant) : operand);
