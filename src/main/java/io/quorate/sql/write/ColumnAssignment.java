@@ -59,8 +59,10 @@ record ColumnAssignment(int position, @Nullable Evaluator source) {
                                 .formatted(column.name()));
             case ColumnDefault.CurrentTimestamp _ when column.nullable() -> (_, _) -> null;
             case ColumnDefault.CurrentTimestamp _ ->
-                throw SqlException.unsupported(
-                        "the zero date 0000-00-00, which DEFAULT(%s) returns; use DEFAULT".formatted(column.name()));
+                (_, _) -> {
+                    throw SqlException.unsupported("the zero date 0000-00-00, which DEFAULT(%s) returns; use DEFAULT"
+                            .formatted(column.name()));
+                };
             default -> (_, context) -> RowEditor.getDefaultValue(column, context);
         };
     }
