@@ -49,7 +49,10 @@ final class EquivalentStatements {
         }
         // MySQL's optimizer fits the constant to the scale of the column, and loses the sign of -0.4.
         Matcher fraction = FRACTION_QUERY.matcher(sql);
-        if (fraction.matches() && columnTypes.apply(fraction.group(2)).matches(EXACT_NUMERIC_TYPES)) {
+        if (fraction.matches()
+                && columnTypes
+                        .apply(fraction.group(2))
+                        .matches(fraction.group(3).contains("e") ? "decimal.*" : EXACT_NUMERIC_TYPES)) {
             return Optional.of(fraction.replaceFirst("$1$2 + 0 $3$4"));
         }
         // With one date as both bounds, MySQL can find a TIME both BETWEEN and NOT BETWEEN them.
