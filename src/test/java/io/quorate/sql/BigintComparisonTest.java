@@ -25,7 +25,7 @@ class BigintComparisonTest extends EngineTestBase {
         "k <> 1.5e18, 2",
         "k > 1.5e18, 2",
         "n + 0 = 1.5e18, 3",
-        "'n IN (1.5e18, 2)', 3"
+        "'n IN (1.5e18, 2e0)', 1"
     })
     void roundsNoColumnForComparisonWithOneConstant(String condition, String expectedSum) {
         assertThat(first.execute("SELECT SUM(id) FROM large WHERE " + condition))

@@ -169,7 +169,8 @@ public record Comparison(Domain domain, Collation collation, String operation, i
     }
 
     private static boolean comparesBigintWithConstant(List<Expression> operands, String operation) {
-        return !LIST_OPERATIONS.contains(operation)
+        return operands.size() == 2
+                && !operation.equals("CASE")
                 && operands.stream()
                         .anyMatch(operand ->
                                 operand.constant() && operand.getKind().isFloatingPoint())
