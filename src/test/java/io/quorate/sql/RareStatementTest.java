@@ -67,6 +67,14 @@ class RareStatementTest extends EngineTestBase {
     }
 
     @Test
+    void computesNoDifferenceOfNumbersBeyondTimeRange() {
+        String isNull = first.execute("SELECT TIMEDIFF(20200102, 20200102) IS NULL");
+
+        ExpectedFailure.assertStillFails(
+                "bug-timediff-of-coalesce-is-null", () -> assertThat(isNull).isEqualTo("1"));
+    }
+
+    @Test
     void readsUnusualTimes() {
         assertThat(first.execute("SELECT TIMEDIFF('10:11:12    ', '09:00:00') IS NULL"))
                 .isEqualTo("1");
