@@ -39,3 +39,5 @@ Commit 2682ab1 is unrelated: it flushes after 10 s of apply time without a flush
 
 The timeout of `FullDiskIT` in [the review of test changes](test-change-review-0.2.0.md) had another cause. In the one log that remains, the test had not yet filled the
 disk: 61 MiB were free, and no write had failed. Its bound therefore stays.
+
+After the fix, `FullDiskIT` passed all of 20 runs, in four series of five, at load averages from about 20 to 200.

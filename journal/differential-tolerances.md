@@ -89,3 +89,6 @@ The runs below 1,100,000 preceded `REFERENCE_CONTRADICTION`.
 Seeds 1,200,000 to 1,200,039 did not pass on about b226c6c. They showed [one bug](bug-ignore-accepts-missing-default.md), 0.14% of `OTHER_ROW_ERROR` among stored expressions against a bound of 0.1%, and two differences
 of queries. Both are in the second table: `c < -0.27e0` for a `DECIMAL` of 0, and a `TIME` between equal dates. Four of the five other row errors were [a bug](bug-migration-reports-arbitrary-row.md).
 Both tests passed on those seeds afterwards, and the statements on seeds 1,300,000 to 1,300,039. In all tests on seeds 1,300,100 to 1,300,139, [one statement](bug-repeated-alias-is-ambiguous.md) differed, and no bound was exceeded.
+
+A model that did not write the three latest equivalents reviewed them. It confirmed MySQL's contradictions, but showed that the one for exponents hid [a wrong answer](bug-bigint-compared-with-double.md) for `BIGINT`,
+so that one now applies only to `DECIMAL`.

@@ -38,3 +38,17 @@ Not tried, because they cost only time or availability:
 - A statement that waits for a worker slot notices `KILL` only when it has one.
 - An account can hold 64 MiB of request memory with one byte a minute. Its cursors [no longer fill the temporary directory](bug-cursors-take-log-space.md).
 - Many unnamed keys, or a deeply nested `IN` of mixed types, take long to plan or evaluate.
+
+## Open leads from the tests of 08203de and 6e739b6
+
+Seen once:
+
+- A routed client with a named lock disconnected during a lock wait, and its `UPDATE` committed within the 2 s for which the node keeps that lock. By the code, a revocation in those 2 s does not end it either.
+- Under partitions, a session received `GET_LOCK` = 1 while another held that lock, probably in a delayed reply.
+- `CHECK (JSON_SCHEMA_VALID(...))` gets 3812 instead of 1235.
+
+From the code:
+
+- Without a usable replica, 16 stalled readers would hold all of a router's reads on the primary.
+- A `KILL` just before a failover may be lost.
+- A `reader` can evict session results with `GET_LOCK`.

@@ -198,9 +198,10 @@ Four models that wrote no fix recorded clients on a shared machine. The checkers
 | 46ebdaf | 379,800 | 19 | [One wrong error code](bug-replica-write-lock-error-code.md), and two [slow catch-ups](leads-recovery-and-core.md) |
 | 445575f | 307,189 | 15 kinds | The same error code |
 | 68e76fc | 288,910 | 18 | No violation |
+| 08203de | 886,000 | 51 | [Refused reads after a switchover](bug-former-primary-refuses-routed-reads.md) |
 
-None found a lost write or a wrong row. They covered P1 to P5 and parts of the other promises on replication, reads, migrations, SQL and routers. They did not cover power loss, clocks,
-time and rate bounds, several routers, imports, security or upgrades.
+None found a lost write or a wrong row. They covered P1 to P5 and parts of the other promises on replication, reads, migrations, SQL and routers. Only the last had lost unsynced writes, several routers and a restore. None covered clocks,
+time and rate bounds, imports, security or upgrades.
 
 ## Not checked
 
