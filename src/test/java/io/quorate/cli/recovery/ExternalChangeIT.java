@@ -19,6 +19,8 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Another program opens the tables of stopped nodes. */
 class ExternalChangeIT {
@@ -69,24 +71,14 @@ class ExternalChangeIT {
         });
     }
 
-    @Test
-    void repairsAChangedMajority() throws Exception {
-        List<String> nodes = CLUSTER.listReplicas(GROUP).subList(0, 3);
-        for (String node : nodes) {
-            CLUSTER.getProcess(node).stop();
-            ExternalChange.DELETE_ROWS.applyChange(getTablesDirectory(node));
-        }
-
-        nodes.parallelStream().forEach(CLUSTER::startProcess);
-
-        nodes.forEach(this::assertFirstReadComplete);
-    }
-
-    @Test
-    void keepsTheOnlyUnchangedVoterInService() throws Exception {
-        List<String> nodes = new ArrayList<>(table.listVoterIds());
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4})
+    void keepsUnchangedMinorityInServiceUntilRepair(int changedCount) throws Exception {
         String intactNode = CLUSTER.waitForPrimary(GROUP);
-        nodes.remove(intactNode);
+        List<String> nodes = table.listVoterIds().stream()
+                .filter(node -> !node.equals(intactNode))
+                .limit(changedCount)
+                .toList();
         for (String node : nodes) {
             CLUSTER.getProcess(node).stop();
             ExternalChange.DELETE_ROWS.applyChange(getTablesDirectory(node));
@@ -106,6 +98,7 @@ class ExternalChangeIT {
                 () -> CLUSTER.runCommand("group", "repair", GROUP, "--from", intactNode, "--yes")
                                 .exitCode()
                         == 0);
+        nodes.forEach(this::assertFirstReadComplete);
         table.assertCompleteOnEveryMember();
         waitForEndOfRepair();
     }
