@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -158,8 +159,12 @@ final class CheckStep {
         Set<String> openedNodes = reference == null && !RangeVerdict.isUnanimous(digests)
                 ? externalOpenGuard.fetchOpenedNodes(digests.keySet(), digests::remove)
                 : Set.of();
+        // A majority that has formed since a NO_MAJORITY finding may consist of snapshots of the damaged copy.
+        Predicate<String> isDisputed =
+                node -> openedNodes.contains(node) && openFindings.hasNoMajority(index.keyspaceId(), node);
         return RangeVerdict.compareDigests(
-                digests, voters, openedNodes, reference, state.getPendingNodes(), index.isPrimaryKey());
+                        digests, voters, openedNodes, reference, state.getPendingNodes(), index.isPrimaryKey())
+                .requireConfirmation(isDisputed, digests, state.getPendingNodes());
     }
 
     private CheckApi.RangeResult evaluateRange(CheckedIndex index, SortedMap<String, RangeDigest> digests) {

@@ -76,8 +76,8 @@ record RangeVerdict(Set<String> confirmedNodes, Map<Finding.Kind, List<String>> 
     }
 
     /**
-     * Like the other overload, where another program has opened {@code openedNodes}. If they outvote the only other voter,
-     * either side may be wrong, so an operator must decide.
+     * Like the other overload, where another program has opened {@code openedNodes}. If the unopened voters and the
+     * majority of all voters disagree, either side may be wrong, so an operator must decide.
      */
     static RangeVerdict compareDigests(
             Map<String, RangeDigest> digests,
@@ -88,14 +88,27 @@ record RangeVerdict(Set<String> confirmedNodes, Map<Finding.Kind, List<String>> 
             boolean isPrimaryKey) {
         Set<String> decidingVoters = selectDecidingVoters(voters, openedNodes);
         RangeVerdict verdict = compareDigests(digests, decidingVoters, reference, pendingNodes, isPrimaryKey);
-        if (verdict.confirmedNodes.isEmpty() || Collections.disjoint(decidingVoters, openedNodes)) {
+        if (verdict.confirmedNodes.isEmpty() || openedNodes.isEmpty()) {
             return verdict;
         }
+        if (!Collections.disjoint(decidingVoters, openedNodes)) {
+            return verdict.requireConfirmation(
+                    node -> voters.contains(node) && !openedNodes.contains(node), digests, pendingNodes);
+        }
+        // The unopened voters may hold snapshots of one damaged copy.
+        RangeVerdict allVotersVerdict = compareDigests(digests, voters, reference, pendingNodes, isPrimaryKey);
+        return allVotersVerdict.confirmedNodes.isEmpty()
+                ? allVotersVerdict
+                : verdict.requireConfirmation(allVotersVerdict.confirmedNodes::contains, digests, pendingNodes);
+    }
+
+    /** Returns {@code NO_MAJORITY} if this verdict overrules a required node outside {@code pendingNodes}, else this. */
+    RangeVerdict requireConfirmation(
+            Predicate<String> isRequired, Map<String, RangeDigest> digests, Set<String> pendingNodes) {
         List<String> nodes = listNodesExcept(digests, pendingNodes);
-        boolean overrulesUnopenedVoter = nodes.stream()
-                .anyMatch(node ->
-                        voters.contains(node) && !openedNodes.contains(node) && !verdict.confirmedNodes.contains(node));
-        return overrulesUnopenedVoter ? new RangeVerdict(Set.of(), Map.of(Finding.Kind.NO_MAJORITY, nodes)) : verdict;
+        return confirmedNodes.isEmpty() || nodes.stream().filter(isRequired).allMatch(confirmedNodes::contains)
+                ? this
+                : new RangeVerdict(Set.of(), Map.of(Finding.Kind.NO_MAJORITY, nodes));
     }
 
     private static List<String> listNodesExcept(Map<String, RangeDigest> digests, Set<String> excludedNodes) {

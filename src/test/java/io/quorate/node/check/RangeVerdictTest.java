@@ -2,6 +2,7 @@ package io.quorate.node.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorate.cluster.admin.check.Finding;
 import io.quorate.store.check.EntryDigest;
 import io.quorate.store.check.RangeDigest;
 import java.util.List;
@@ -49,13 +50,34 @@ class RangeVerdictTest {
             ab ab ab ab -  | n1 n2 n3 n4    | 4 | {}
             ab ab ab ab a  | n1 n2 n3 n4 n5 | 4 | {DIFFERS=[n5]}
             ab ab ab ab a  | n1             | 4 | {DIFFERS=[n5]}
-            a a a ab ab    | n1 n2 n3       | 2 | {DIFFERS=[n1, n2, n3]}
+            a a a ab ab    | n1 n2 n3       | 0 | {NO_MAJORITY=[n1, n2, n3, n4, n5]}
+            ab ab ab aB aB | n1 n2 n3       | 0 | {NO_MAJORITY=[n1, n2, n3, n4, n5]}
+            - ab ab aB aB  | n2 n3          | 0 | {NO_MAJORITY=[n2, n3, n4, n5]}
+            a a ab ab ab   | n1 n2          | 3 | {DIFFERS=[n1, n2]}
             """)
     void letsNoSingleUnopenedVoterWinOrLose(String contents, String openedNodes, int confirmedCount, String expected) {
         RangeVerdict verdict = RangeVerdict.compareDigests(
                 createDigests(contents), VOTERS, Set.of(openedNodes.split(" ")), null, Set.of(), true);
 
         assertThat(verdict.confirmedNodes()).hasSize(confirmedCount);
+        assertThat(verdict.inconsistentNodes()).hasToString(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            aB aB aB ab ab | NO_MAJORITY | 1 | {NO_MAJORITY=[n1, n2, n3, n4, n5]}
+            aB aB aB ab ab | NO_MAJORITY | 2 | {DIFFERS=[n4, n5]}
+            a a a ab ab    | EXTRA_ROWS  | 1 | {EXTRA_ROWS=[n4, n5]}
+            ab ab ab ab ab | NO_MAJORITY | 1 | {}
+            """)
+    void overrulesNoDisputedNode(String contents, Finding.Kind kind, long keyspaceId, String expected) {
+        OpenFindings findings =
+                new OpenFindings(List.of(new Finding(kind, List.of("n1", "n4", "n5"), 1, 1, "d.t", "PRIMARY", 1)));
+
+        RangeVerdict verdict = compareNodes(contents, null, true)
+                .requireConfirmation(
+                        node -> findings.hasNoMajority(keyspaceId, node), createDigests(contents), Set.of());
+
         assertThat(verdict.inconsistentNodes()).hasToString(expected);
     }
 
