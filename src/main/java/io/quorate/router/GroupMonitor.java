@@ -16,6 +16,7 @@ import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -46,6 +47,7 @@ final class GroupMonitor {
     private final GroupState state = new GroupState();
     private final Map<String, MemberWatcher> watchers = new HashMap<>();
     private final Map<Long, RouterSession> sessionsByConnectionId = new ConcurrentHashMap<>();
+    private final Set<String> disconnectedNodeIds = ConcurrentHashMap.newKeySet();
     private final PermitQueue primaryReads = new PermitQueue(MAX_PRIMARY_READS);
     private final MemoryPool heldMemory;
     private Map<String, String> memberDescriptors = Map.of();
@@ -90,6 +92,11 @@ final class GroupMonitor {
 
     RoutingTable getTable() {
         return table;
+    }
+
+    /** Returns whether the monitor's connection to {@code nodeId} has ended since that node's last report. */
+    boolean isDisconnected(String nodeId) {
+        return disconnectedNodeIds.contains(nodeId);
     }
 
     PermitQueue getPrimaryReadPermits() {
@@ -250,6 +257,7 @@ final class GroupMonitor {
         public void handleMessage(RelayMessage message) {
             NodeState reported = (NodeState) message;
             silentTicks = 0;
+            disconnectedNodeIds.remove(member.id());
             failureLogged = false;
             firstAttemptEnded = true;
             if (!isMember()) {
@@ -270,6 +278,7 @@ final class GroupMonitor {
 
         @Override
         public void handleDisconnect(Throwable cause) {
+            disconnectedNodeIds.add(member.id());
             closeStream();
             if (!failureLogged) {
                 failureLogged = true;

@@ -381,7 +381,8 @@ final class RouterSession implements CommandHandler, NodeStream.Listener {
         String nodeId = requireNonNull(node).getRoute().nodeId();
         lastFailure = "node " + nodeId + ": " + cause;
         if (request != null) {
-            request.recordNodeLoss(nodeId, node.hasLostConnection(), group.getTable());
+            // The monitor can notice a node's death before this session's own connection does.
+            request.recordNodeLoss(nodeId, node.hasLostConnection() || group.isDisconnected(nodeId), group.getTable());
         }
         closeNodeStream();
         if (request == null || request.canRetry()) {
