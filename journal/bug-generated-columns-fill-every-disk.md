@@ -11,6 +11,6 @@ A string gets at most 3,072 bytes more than the operands, because the declared s
 
 **Cost.** Near a full disk, a write can be refused although its generated values are short. The primary converts the rows and encodes their keys once more; not measured.
 
-**Limit.** An expression that adds more than 3,072 bytes, such as `REPEAT`, is still charged too little for the row. So are characters of several bytes that no operand has.
+**Limit.** That charge can be too high or too low, which is [partly fixed](bug-generated-column-charge-is-inexact.md).
 
 **Test.** `WriteSizeEstimatorTest.chargesABuildForTheValuesThatItAdds` compares the charge with the real conversion.

@@ -16,6 +16,7 @@ import io.quorate.sql.ddl.DdlParser;
 import io.quorate.store.RowSizeMeter;
 import io.quorate.store.StoreFixture;
 import io.quorate.store.payload.WriteEntryBuilder;
+import io.quorate.testing.ExpectedFailure;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -26,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WriteSizeEstimatorTest {
     private static final CheckConstraint CHECK =
@@ -56,8 +58,28 @@ class WriteSizeEstimatorTest {
             ADD j JSON AS (CONCAT('"', REPEAT(label, 400), '"')) STORED                               | 2
             ADD a DECIMAL(30,5) AS (id), ADD b DOUBLE AS (id), ADD c ENUM('label') AS (label), ADD KEY (a, b, c) | 4
             ADD s VARCHAR(99) DEFAULT 'a default that is much longer than the row', ADD KEY (s), ADD CHECK (id > 0) | 1
+            ADD g TEXT AS (LEFT(label, 5)) STORED, ADD h TEXT AS (UPPER(TRIM(g))) STORED              | 1.1
+            ADD g VARCHAR(700) AS (SUBSTRING(label, 1)) STORED, ADD KEY (g)                           | 1.1
+            ADD g TEXT AS (CONCAT(id, '-', label, SHA2(label, 512))) STORED                           | 1.2
+            ADD g LONGTEXT AS (REPEAT(label, 40000)) STORED                                           | 1.1
             """)
     void chargesABuildForTheValuesThatItAdds(String clauses, double maxRatio, @TempDir Path directory) {
+        assertThat(computeChargeRatio(clauses, directory)).isBetween(1.0, maxRatio);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"ADD g TEXT AS (HEX(label)) STORED", "ADD g LONGTEXT AS (REPEAT(label, id * 40000)) STORED"})
+    void chargesABuildForAnExpressionWithoutALengthRule(String clauses, @TempDir Path directory) {
+        double ratio = computeChargeRatio(clauses, directory);
+
+        ExpectedFailure.assertStillFails(
+                "bug-generated-column-charge-is-inexact",
+                () -> assertThat(ratio).isBetween(1.0, 4.0));
+    }
+
+    /** Returns the charge for one insertion during the build of {@code clauses}, divided by its real size. */
+    private static double computeChargeRatio(String clauses, Path directory) {
         try (StoreFixture fixture = new StoreFixture(directory)) {
             TableDefinition source = fixture.getTable();
             TableDefinition target = DdlParser.parseAlterTable("ALTER TABLE items " + clauses, "shop")
@@ -72,8 +94,7 @@ class WriteSizeEstimatorTest {
             WriteSizeEstimator estimator = new WriteSizeEstimator(
                     fixture.getStore()::getCatalog, _ -> Optional.of(createRunningMigration(source, target)));
 
-            assertThat((double) estimator.estimateTableBytes(encodeInsert(fixture, 1)) / expectedBytes)
-                    .isBetween(1.0, maxRatio);
+            return (double) estimator.estimateTableBytes(encodeInsert(fixture, 1)) / expectedBytes;
         }
     }
 
