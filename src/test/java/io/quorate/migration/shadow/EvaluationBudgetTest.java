@@ -25,12 +25,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class EvaluationBudgetTest {
     private static final IndexDefinition PRIMARY_KEY =
@@ -116,15 +118,17 @@ class EvaluationBudgetTest {
         }
     }
 
-    @Test
-    void becomesReadyBeforeTheWriterOfACostlyEntryIsAnswered(@TempDir Path directory) {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void becomesReadyBeforeTheWriterOfACostlyEntryIsAnswered(boolean addsLargeEntry, @TempDir Path directory) {
         try (BuildScenario scenario = createScenario(directory)) {
             TestNode node = scenario.node;
             waitForBuild(scenario);
 
             CompletableFuture<ShadowProgress.Phase> phaseAtReply = new CompletableFuture<>();
             node.submit(_ -> {
-                        var _ = awaitReply(node, applyInsertionsUntilDeferral(scenario))
+                        int rowCount = applyInsertionsUntilDeferral(scenario);
+                        var _ = awaitReply(node, addsLargeEntry ? applyLargeEntry(scenario, rowCount) : rowCount)
                                 .thenRun(() -> phaseAtReply.complete(
                                         node.getBuilder().getProgress().phase()));
                         return true;
@@ -213,10 +217,30 @@ class EvaluationBudgetTest {
         return rowCount;
     }
 
+    /** Inserts 49 times {@code rowCount} rows, and returns their number. One in 50 is costly; all would take minutes. */
+    private static int applyLargeEntry(BuildScenario scenario, int rowCount) {
+        ModelTable table = new ModelTable(scenario.node.getSource());
+        byte[] payload = encodeInsertions(
+                scenario,
+                rowCount,
+                50 * rowCount,
+                id -> table.encodeRow(id % 50 == 0 ? createRow(id) : Map.of(0, String.valueOf(id), 1, "1")));
+        Applier applier = scenario.node.getStore().getApplier();
+        scenario.node.appendPayload(payload);
+        applier.apply(applier.getCurrentIndex(), payload);
+        applier.writeBatch();
+        return 49 * rowCount;
+    }
+
     private static byte[] encodeInsertions(BuildScenario scenario, int firstId, int endId) {
+        return encodeInsertions(scenario, firstId, endId, id -> encodeRow(scenario, id));
+    }
+
+    private static byte[] encodeInsertions(
+            BuildScenario scenario, int firstId, int endId, IntFunction<byte[]> rowEncoder) {
         WriteEntryBuilder entry = new WriteEntryBuilder();
         entry.startTable(scenario.node.getSource().id(), scenario.node.getLayoutVersion(), 0);
-        IntStream.range(firstId, endId).forEach(id -> entry.addRowChange(null, encodeRow(scenario, id)));
+        IntStream.range(firstId, endId).forEach(id -> entry.addRowChange(null, rowEncoder.apply(id)));
         return entry.build(null);
     }
 
