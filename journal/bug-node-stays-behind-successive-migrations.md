@@ -38,4 +38,4 @@ The first script paused every restarted download too, so that even its control n
 
 **Tests.** `LeftOutRecoveryTest.requestsNoFurtherSnapshotDuringATransferOrTheReplayOfItsCutOvers`
 failed without its part of the fix.
-`CatchUpTrackerTest` checks which nodes delay a start.
+`CatchUpTrackerTest` checks which nodes delay a start, and `CatchUpDelayTest` the delay and its bound.
