@@ -22,5 +22,7 @@ let the queue of several writers empty, and delayed small transactions as much a
 **Cost.** A large transaction takes about twice its evaluation time, or that of all concurrent ones. While a build evaluates expressions, a commit of several rows is answered only after its apply.
 
 **Limit.** Only the primary slows writers. The queue of a replica of less than half its speed can grow until the cut-over leaves it out, or low disk space deletes its build.
+By reading, that breaks no promise, so it has no expected failure. A slow replica must throttle no other node, the cut-over needs only a ready majority, and a left-out node catches up by itself.
+The queue is on disk and keeps its build unready, so the documented deletion of unfinished builds below 1.25 reserves bounds it. If a majority is that slow, the cut-over waits until the writes ease. None of this was run.
 
 **Tests.** `EvaluationBudgetTest.drainsDeferredChangesWhileSmallEntriesContinue` and `becomesReadyBeforeTheWriterOfACostlyEntryIsAnswered`, `DrainBudgetTest` and `ReplyDelayTest`.

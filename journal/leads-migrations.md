@@ -38,5 +38,15 @@ Not tried, from a model that tested [deferred changes](bug-batch-update-rolls-ba
 Not tried, from a model that tested the core:
 
 - Under continuous migrations, 3 of 5 backups timed out, and a left-out replica started three snapshots in 90 s and installed none.
-- A running build task checks no disk space, and a numbering repeats error 1021 without a limit.
+- A snapshot taken at the write address just after `start --wait` got 1213 at the cut-over, once. The primary may not have been ready.
+- Why a backup during a deferral is a hundred times the table was not isolated; see above.
+- A running build task checks no disk space, so an underestimated build with large generated columns may pass the reserve.
+- A numbering ignores the pause at 1.5 reserves, and repeats error 1021 without a limit.
 - A ready build counts as unfinished during a replay or a deferral, so low disk space can delete it.
+
+Not tried, from a model that tested the last fixes:
+
+- Beside a build with four indexed generated `VARCHAR(700)` columns, a commit of 100,000 updates took 5.4 s instead of 0.8 s, in one run each. It probably encoded keys of full-length placeholders, which [are now often shorter](bug-generated-column-charge-is-inexact.md).
+- `KILL QUERY` does not end a reply that waits for the deferred queue, and that wait has no bound. The client got its success 12 s later; `KILL` gives 1180 at once.
+- An index on a column that is set in 1 of 50 rows was estimated at 8 MiB, against about 11 MiB by calculation.
+- Those fixes with an upgrade during a migration, imported tables, snapshots, partitions, nearly full disks, or deferred changes below group version 3.

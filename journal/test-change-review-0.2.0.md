@@ -132,3 +132,13 @@ Models that wrote none of them read these.
 A model that did not write it found `ImportFailureIT.stopsAtTransactionsThatWereNeverLogged` **weaker**. The old test had a race: the source itself reports the GTIDs to a binary log reader
 that is still connecting, with another message. 08203de7 accepted both messages, so the test could pass without `UnloggedGtidMonitor`.
 As that reviewer proposed, it now waits until the source's process list shows both readers of this import waiting for events, and asserts the monitor's `never had: gtids=`.
+
+## Three changes to migration tests
+
+A model that did not write them read these.
+
+| Class | Result |
+|---|---|
+| `EvaluationBudgetTest` (b5461c3a) | Accepted, but its **backlog was smaller**. A second case restores the entry with 49 times the rows. Only one in 50 of those is costly, because the test now drains them. |
+| `CutOverDeciderTest` (0ad4fc1a) | The removal is justified, but its replacement was **less strict**: nothing tested the delayed start of a build or its bound of 2 s. `CatchUpDelayTest` now tests both. |
+| `DroppedKeyValuesTest` (4fb72978) | Its changed assertion is stricter. |
