@@ -89,6 +89,46 @@ class RareStatementTest extends EngineTestBase {
         assertThat(first.execute("SELECT COUNT(*) FROM t")).isEqualTo("2");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"tables WHERE 1 = 0", "tables LIMIT 0", "tables HAVING 0", "keywords"})
+    void takesNoSnapshotAtMetadataQueryThatReadsNoRow(String source) {
+        first.executeAll("BEGIN", "SELECT * FROM information_schema." + source);
+        second.executeAll("DELETE FROM t");
+
+        assertThat(first.execute("SELECT COUNT(*) FROM t")).isEqualTo("0");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"0x14", "20"})
+    void refusesTwoDigitYearInSubquery(String year) {
+        engine.raiseGroupVersion();
+        first.executeAll("CREATE TABLE u (y YEAR)", "INSERT INTO u VALUES (2020), (2001)");
+
+        assertThat(first.execute("SELECT y FROM u WHERE y IN (SELECT 2020)")).isEqualTo("2020");
+        assertThat(first.execute("SELECT y FROM u WHERE y NOT IN (SELECT " + year + ")"))
+                .isEqualTo("error 1235");
+    }
+
+    @Test
+    void comparesYearWithAssignedTwoDigitYear() {
+        engine.raiseGroupVersion();
+        first.executeAll("CREATE TABLE u (y YEAR)", "INSERT INTO u VALUES (2001)");
+        String reply = first.execute("SELECT y = (@v := 1) FROM u");
+
+        ExpectedFailure.assertStillFails(
+                "bug-literals-and-invalid-dates", () -> assertThat(reply).isEqualTo("1"));
+    }
+
+    @Test
+    void reportsInvalidDateOfInsertSelectAsInvalidData() {
+        engine.raiseGroupVersion();
+        first.executeAll("CREATE TABLE u (id INT PRIMARY KEY, d DATE)", "INSERT INTO u VALUES (1, '2020-01-02')");
+        String reply = first.execute("INSERT INTO t (n) SELECT id FROM u WHERE d < 'abc'");
+
+        ExpectedFailure.assertStillFails(
+                "bug-literals-and-invalid-dates", () -> assertThat(reply).isEqualTo("error 1292"));
+    }
+
     @Test
     void takesSnapshotAtMetadataQuery() {
         first.executeAll("BEGIN");

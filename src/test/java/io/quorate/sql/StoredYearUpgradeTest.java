@@ -152,6 +152,37 @@ class StoredYearUpgradeTest extends EngineTestBase {
                 "bug-old-table-dump-changes-values", () -> assertThat(reply).isEqualTo("2020-01-02"));
     }
 
+    @Test
+    void reloadsListWithInvalidDates() {
+        reloadAfterUpgrade("id INT, d DATE, CHECK (id > 0 OR d IN ('2020-02-30', '', '2020-00-00', '2020-01-02'))");
+
+        assertThat(first.execute("INSERT INTO u VALUES (1, '2020-03-01'), (0, '2020-01-02')"))
+                .isEqualTo("ok 2");
+        assertThat(first.execute("INSERT INTO u VALUES (0, '2020-03-01')")).isEqualTo("error 3819");
+    }
+
+    @Test
+    void reloadsPositionThatWasGeneratedFromLatin1Text() {
+        reloadAfterUpgrade("s CHAR(3) CHARSET latin1, n INT AS (FIND_IN_SET(s, 'e')) STORED");
+        first.executeAll("INSERT INTO u (s) VALUES ('é')");
+        String reply = first.execute("SELECT n FROM u");
+
+        ExpectedFailure.assertStillFails(
+                "bug-old-table-dump-changes-values", () -> assertThat(reply).isEqualTo("0"));
+    }
+
+    @Test
+    void reloadsTimeOutOfRangeOutsideComparison() {
+        StoredExpression expression = new StoredExpression("hour(TIME'839:00:00')", List.of());
+        engine.raiseGroupVersion();
+        first.executeAll("CREATE TABLE v (id INT, n INT AS (hour(TIME'838:00:00')))");
+        String reply = first.execute(
+                "CREATE TABLE u (id INT, n INT AS (" + PortableExpression.formatText(expression, List.of()) + "))");
+
+        ExpectedFailure.assertStillFails(
+                "bug-old-table-dump-changes-values", () -> assertThat(reply).isEqualTo("ok 0"));
+    }
+
     /** Creates table u at group version 2, and again from its printed definition at the latest version. */
     private void reloadAfterUpgrade(String elements) {
         first.executeAll("CREATE TABLE u (" + elements + ")");

@@ -114,6 +114,7 @@ final class Predicates {
     /** MySQL converts a list of date literals before it reads a row. */
     private static void checkDateList(FunctionCall call, Comparison comparison, List<Expression> keys) {
         if (comparison.domain() == Comparison.Domain.DATETIME
+                && keys.size() == call.arguments().size() - 1
                 && IntStream.range(1, call.arguments().size()).allMatch(index -> isTextLiteral(call, index))) {
             call.binding().addLiteralCheck(context -> keys.forEach(key -> checkExtractedDateLiteral(key, context)));
         }

@@ -3,6 +3,7 @@ package io.quorate.sql.plan;
 import io.quorate.schema.ColumnType;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
+import io.quorate.schema.TypeKind;
 import io.quorate.sql.expression.Binding;
 import io.quorate.sql.expression.Coercibility;
 import io.quorate.sql.expression.Comparison;
@@ -60,7 +61,14 @@ final class Subqueries {
         }
         Expression operand = binder.bindNode(in.operand());
         Comparison comparison = Comparison.of(List.of(operand, column), "=");
-        RowSource keys = plan.rows().projectRows(List.of(comparison.createKey(column)));
+        Expression item = plan.outputs().getFirst();
+        // MySQL replaces such a query by its item, to which the rules for a YEAR constant then apply.
+        boolean isYearConstant = operand.getKind() == TypeKind.YEAR
+                && constant
+                && item.constant()
+                && query.from() == null
+                && query.having() == null;
+        RowSource keys = plan.rows().projectRows(List.of(comparison.createKey(isYearConstant ? item : column)));
         return KeySet.bindMembership(
                 comparison.createKey(operand),
                 createExpression(

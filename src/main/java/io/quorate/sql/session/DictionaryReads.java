@@ -2,6 +2,7 @@ package io.quorate.sql.session;
 
 import io.quorate.sql.parse.LexicalMode;
 import io.quorate.sql.parse.TokenCursor;
+import io.quorate.sql.syntax.Node;
 import io.quorate.sql.syntax.Statement;
 import io.quorate.sql.syntax.TableSource;
 import java.util.Locale;
@@ -28,6 +29,22 @@ final class DictionaryReads {
                                 table.database() != null ? table.database() : execution.getDatabase(), table.name());
             default -> false;
         };
+    }
+
+    /** Returns whether MySQL reads InnoDB rows for {@code execution}, the first of its transaction to open a table. */
+    static boolean hasReadRows(Execution execution) {
+        if (!(execution.getStatement() instanceof Statement.Select select)) {
+            return execution.getStatement() instanceof Statement.Show;
+        }
+        boolean hasConstantCondition = hasNoColumn(select.selection().where()) || hasNoColumn(select.having());
+        // MySQL computes this view from a constant.
+        boolean readsKeywords =
+                select.from() instanceof TableSource.Named table && table.name().equalsIgnoreCase("keywords");
+        return execution.session.transactions.hasUsedTable() && !hasConstantCondition && !readsKeywords;
+    }
+
+    private static boolean hasNoColumn(@Nullable Node condition) {
+        return condition != null && !condition.containsNode(node -> node instanceof Node.ColumnName);
     }
 
     static boolean isDictionaryView(@Nullable String database, String table) {

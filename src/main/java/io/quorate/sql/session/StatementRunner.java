@@ -161,7 +161,7 @@ final class StatementRunner {
                     ? preparation.describeColumns(execution)
                     : new StatementExecutor(this, execution).executeStatement();
             if (preparation == null && DictionaryReads.opensTable(execution)) {
-                if (!hadUsedTable && !(execution.getStatement() instanceof Statement.Explain)) {
+                if (!hadUsedTable && DictionaryReads.hasReadRows(execution)) {
                     session.transactions.openDictionarySnapshot();
                 }
                 session.transactions.recordTableUse();

@@ -56,6 +56,10 @@ public final class PortableExpression {
                 if (call.arguments().stream().anyMatch(this::isTemporal)) {
                     call.arguments().forEach(this::stripTextLiteral);
                 }
+                if (call.name().equals("IN")
+                        && hasKind(call.arguments().getFirst(), kind -> kind.isTemporal() && kind != TypeKind.TIME)) {
+                    call.arguments().forEach(this::replaceInvalidDate);
+                }
                 if (call.arguments().stream().anyMatch(PortableExpression::isTimeOutOfRange)
                         && call.arguments().stream().allMatch(this::isTime)) {
                     call.arguments().forEach(this::convertTimeToNumber);
@@ -76,6 +80,17 @@ public final class PortableExpression {
                 rewrites.put(
                         node, _ -> LiteralPrinter.printLiteral(new Node.Literal(Text.of(stripped), literal.type())));
             }
+        }
+    }
+
+    /** The zero date equals no stored date either, and a new definition accepts it. */
+    private void replaceInvalidDate(Node node) {
+        // Every conversion version reads these formats alike.
+        if (node instanceof Node.Literal literal
+                && literal.value() instanceof Text text
+                && text.toString().matches("([1-9]\\d{3}-\\d\\d-\\d\\d( \\d\\d:\\d\\d:\\d\\d)?)?")
+                && Temporals.toDateTime(text, ZoneOffset.UTC) == null) {
+            rewrites.put(node, _ -> "'0000-00-00'");
         }
     }
 
