@@ -27,3 +27,13 @@ Models that tested the SQL engine left these as [leads](leads-sql-and-import.md)
 
 **Tests.** `literal-operands.sql` and `invalid-dates.sql` in `RecordedStatementTest`, the table `short_labels` of `combinations.sql` in `StatementDifferentialIT`,
 and `StoredYearUpgradeTest.reloadsComparisonWithZeroDate`.
+
+## Regressions and open cases
+
+A model that tested these fixes found two regressions:
+
+- `d IN (30,000 dates, column)` was planned in quadratic time, because `checkDateList` scanned all arguments for each candidate. It now scans only for a whole list. No test bounds the time.
+- `y IN (SELECT 0x14)` missed the `YEAR` 2020, as `(SELECT 20)` already did. Both now get error 1235, like `y = 20` (`RareStatementTest.refusesTwoDigitYearInSubquery`).
+
+**Open.** `y = (@v := 1)` misses 2001, because `Comparison` checks only constants for two-digit years, and an assignment is none. No fix was attempted.
+The expected failures are `comparesYearWithAssignedTwoDigitYear` and, for the error code of `INSERT ... SELECT` above, `reportsInvalidDateOfInsertSelectAsInvalidData`.

@@ -20,3 +20,12 @@ A string constant or a `TIME` literal out of range is not rewritten outside a co
 Remove the white space from the source column before the dump.
 
 **Tests.** `StoredYearUpgradeTest.printsConstantsWithTheirOldMeaning`. `reloadsDateThatWasGeneratedFromTextWithWhiteSpace` is the expected failure.
+
+**Later cases.** A model that tested [the fixes of literals](bug-literals-and-invalid-dates.md) found that an old `CHECK` with `d IN ('2020-02-30', ...)` got error 1292 on reload.
+Such a date is now printed as the zero date, which matches no row; the old table gave error 1235 for a row that needed it (`reloadsListWithInvalidDates`).
+
+These stay open, and need the version comment:
+
+- Constants are rewritten only beside a column or cast, so `d + INTERVAL 0 DAY IN ('20200103\r', ...)` gets 1292, as does an invalid date in a dump that the earlier release made.
+- `FIND_IN_SET(l, 'e')` of the `latin1` value 'é' changes from 0 to MySQL's 1 (`reloadsPositionThatWasGeneratedFromLatin1Text`).
+- A `TIME` literal out of range gets 1525 unless it is compared with `TIME` operands alone (`reloadsTimeOutOfRangeOutsideComparison`).

@@ -13,3 +13,7 @@ Their tests in `RareStatementTest` and `PreparationTest` failed without the fixe
 **Open.** A metadata query takes no snapshot under `autocommit = 0` without `BEGIN`, or after a write. Both were left out by reasoning. In the first case, each idle
 connection that has inspected the schema would delay a switchover, and get error 1213 after a failover. In the second, `SHOW` could report the rollback
 by a schema change, and clients ignore its errors. `takesSnapshotAtMetadataQueryThatDoesNotFollowBegin` is the expected failure.
+
+**Regression.** A model that tested the fix found that a metadata query with `WHERE 1 = 0`, `LIMIT 0` or `HAVING 0`, or of `keywords`, took the snapshot too.
+`DictionaryReads.hasReadRows` excludes them (`takesNoSnapshotAtMetadataQueryThatReadsNoRow`). As before the fix, no snapshot is taken by a later metadata query
+of that transaction, or by one with a true condition that has no column.

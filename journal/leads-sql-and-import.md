@@ -81,3 +81,17 @@ Not followed; each was seen once or only read:
 Not followed; the tester saw or read these, and wrote no script for them:
 
 - `'converting` and `NULLIF of` are broad entries of the list of refusals.
+
+## Leads from the tests of 8674d64
+
+Not followed:
+
+- The differential test's tolerance of exponents holds for `DECIMAL`, but not for `BIGINT`, which MySQL compares exactly.
+- For equal dates, `m = D` and `m >= D AND m <= D` can be true while `BETWEEN` is false.
+- (Since fixed) `DEFAULT(c)` of `NOT NULL DEFAULT CURRENT_TIMESTAMP` got 1235 even if no row evaluated it.
+- `DELETE ... WHERE RELEASE_LOCK('h')` with the lock held deletes all 4 rows; it deleted one before, and MySQL none.
+- Preparing `SELECT FOUND_ROWS()` clears the warnings; MySQL has one afterwards, possibly its own.
+- `id IS NULL AND (@v := 5)`, `id IS NOT NULL OR (@v := 5)`, `LIMIT 0` and `EXPLAIN` assign nothing; MySQL assigns.
+- `UPDATE ... SET n = UNIX_TIMESTAMP(0)` gets 1292; MySQL stores 0. `(SELECT IF(1, 0x31, 0x32)) + 0` is 1; MySQL gives 49.
+- `SELECT id, n id ... GROUP BY id` succeeds; MySQL gives 1052. With only `STRICT_TRANS_TABLES`, so does `DELETE ... WHERE 1 OR d IN ('', ...)`; MySQL gives 1292.
+- An old `t BETWEEN '00:00:00' AND TIME'839:00:00'` [gets 1525 on reload](bug-old-table-dump-changes-values.md).
