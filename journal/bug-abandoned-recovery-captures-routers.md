@@ -31,7 +31,7 @@ So a rebuilt group and a stray sole member that has taken writes both stay writa
 
 The next tester found three more. The first start of a restore counted as use, where now the restore's own time does. A coordinator's update of a rollout counted, and is now excluded by its user.
 DDL and imports did not count, and now do. A third tester showed that DDL without an effect and a coordinator's start of a migration counted. A fourth showed that the fix
-ignored an operator's own migration too, and still counted an `ALTER` that repeats a definition. A new migration or revert now counts unless it is a rollout's, and DDL counts if a definition,
+ignored an operator's own migration too, and still counted an `ALTER` that repeats a definition. A new migration or revert now counts unless it is a rollout's or [changes nothing](bug-no-op-migration-retires-current-group.md), and DDL counts if a definition,
 a keyspace or a counter has changed. So a rewrite to the same layout counts, as does a rollout of an earlier release's coordinator, which sends no revision.
 The ranking remains a heuristic, and no test has a router beside two writable sole members.
 

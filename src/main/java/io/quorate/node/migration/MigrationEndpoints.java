@@ -12,6 +12,7 @@ import io.quorate.migration.Migration;
 import io.quorate.migration.MigrationEntry;
 import io.quorate.migration.MigrationSpec;
 import io.quorate.migration.Migrations;
+import io.quorate.migration.Stage;
 import io.quorate.schema.ErrorCode;
 import io.quorate.sql.CommitService;
 import java.time.Instant;
@@ -91,10 +92,7 @@ final class MigrationEndpoints {
                 migrations.get().findById(request.id()).map(Migration::spec).orElse(null);
         if (existing == null) {
             Controls controls = new Controls(false, request.maxRowsPerSecond(), request.postponeCutOver());
-            submitter
-                    .submitMigration(epoch, createSpec(request), controls, fence)
-                    .join();
-            reportSubmission(request.rolloutRevision());
+            submitMigration(epoch, createSpec(request), controls, fence, request.rolloutRevision());
         } else if (!existing.statement().equals(request.statement().strip())
                 || !existing.defaultDatabase().equals(request.database())) {
             throw OperationException.ofRefusal(
@@ -176,18 +174,34 @@ final class MigrationEndpoints {
                 .isEmpty()) {
             // A revert that has to queue is not planned at its submission, but an impossible one is refused now.
             planner.planChange(spec, Instant.now());
-            submitter
-                    .submitMigration(epoch, spec, createRevertControls(request), fence)
-                    .join();
-            reportSubmission(request.rolloutRevision());
+            submitMigration(epoch, spec, createRevertControls(request), fence, request.rolloutRevision());
         }
         return showMigration(spec.id());
     }
 
-    private void reportSubmission(long rolloutRevision) {
-        if (rolloutRevision == 0) {
+    private void submitMigration(
+            long epoch,
+            MigrationSpec spec,
+            Controls controls,
+            UnaryOperator<MigrationEntry> fence,
+            long rolloutRevision) {
+        long previousCounter = planner.getNextAutoIncrement(spec);
+        submitter.submitMigration(epoch, spec, controls, fence).join();
+        if (rolloutRevision == 0 && mayChangeTable(spec, previousCounter)) {
             submissionListener.run();
         }
+    }
+
+    /** A queued migration has no plan yet, so it counts as a change. */
+    private boolean mayChangeTable(MigrationSpec spec, long previousCounter) {
+        return switch (getMigration(spec.id()).stage()) {
+            case Stage.Queued _ -> true;
+            case Stage.Running running ->
+                running.plan().changesDefinition() || running.plan().autoIncrement() != 0;
+            case Stage.Completed completed ->
+                completed.build().plan().changesDefinition() || planner.getNextAutoIncrement(spec) != previousCounter;
+            case Stage.RolledBack _ -> false;
+        };
     }
 
     GroupMigration showMigration(String id) {

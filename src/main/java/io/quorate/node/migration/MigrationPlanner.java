@@ -99,6 +99,10 @@ final class MigrationPlanner {
         return plan.getMethod() != MigrationPlan.Method.METADATA && reports.isVoterCatchingUp();
     }
 
+    long getNextAutoIncrement(MigrationSpec spec) {
+        return store.getNextAutoIncrement(spec.tableId());
+    }
+
     MigrationPlan planChange(MigrationSpec spec, Instant time) {
         return recordFormerKey(planLayout(spec, time)).adaptToGroupVersion(store.getGroupVersion());
     }

@@ -9,6 +9,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which changes count as the use of a group, which ranks its recoveries. The coordinator stores its state in g1. */
@@ -37,6 +38,23 @@ class UsageIT {
             CLUSTER.executeSql("g2", statement);
             assertThat(isUsed("g2-n1")).as(statement).isFalse();
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"MODIFY id INT NOT NULL AUTO_INCREMENT, false", "AUTO_INCREMENT = 50, true"})
+    void countsMigrationOnlyWithEffect(String clause, boolean expectedUse) {
+        resetUsage();
+
+        CLUSTER.runJsonCommand(
+                "migration",
+                "start",
+                "ALTER TABLE items " + clause,
+                "--database=shop",
+                "--groups=g2",
+                "--wait",
+                "--timeout=2m");
+
+        assertThat(isUsed("g2-n1")).isEqualTo(expectedUse);
     }
 
     @Test
