@@ -60,6 +60,7 @@ record ControlValidator(
             return Optional.of("it is still in progress in groups " + inProgress + "; cancel it first");
         }
         return refuseIfAll(task -> !task.hasEnded(State.COMPLETED), "no selected group has the new layout")
+                .or(() -> findFirst(State.COMPLETED, this::findMissingRevert))
                 .or(() -> findFirst(State.COMPLETED, this::findGroupRevertRefusal))
                 .or(() -> findFirst(
                         State.COMPLETED,
@@ -67,6 +68,22 @@ record ControlValidator(
                                 .map(id ->
                                         "the later rollout %s of the table is unfinished in group %s; cancel it first"
                                                 .formatted(id, task.group()))));
+    }
+
+    /** A revert stays completed in a group that was restored to before the change, which has no record to invert. */
+    private Optional<String> findMissingRevert(GroupTask task) {
+        if (rollout.revertedId() == null) {
+            return Optional.empty();
+        }
+        try {
+            gateway.callPrimary(task.group(), MigrationApi.SHOW, new MigrationApi.ShowRequest(rollout.getId()));
+            return Optional.empty();
+        } catch (OperationException e) {
+            return e.getKind() == Kind.NOT_FOUND
+                    ? Optional.of("group %s has no record of it; start the change again with a new id"
+                            .formatted(task.group()))
+                    : Optional.empty();
+        }
     }
 
     /** The estimate of an impossible revert fails with the reason. */

@@ -14,6 +14,7 @@ import io.quorate.cluster.admin.migration.MigrationRequest;
 import io.quorate.cluster.admin.migration.RolloutApi;
 import io.quorate.cluster.status.Problem;
 import io.quorate.platform.HostLoad;
+import io.quorate.testing.ExpectedFailure;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
@@ -852,6 +853,41 @@ class RolloutServiceTest {
         }
 
         assertThat(service.showRollout(id).groups().get(1).state()).isEqualTo(State.ROLLED_BACK);
+    }
+
+    @Test
+    void refusesSecondRevertThatARestoredGroupCannotRun() {
+        RolloutApi.ControlRequest secondRevert = prepareSecondRevert();
+        groups.restoreGroup("g2", RESTORE_TIME, false);
+
+        assertThatThrownBy(() -> service.controlRollout(secondRevert))
+                .hasMessageContaining("group g2 has no record of it");
+        assertThat(groups.listAttempts("g1")).containsExactly("m1#1", "m1-revert#1");
+    }
+
+    @Test
+    void retriesSecondRevertInRestoredGroup() {
+        String id = service.controlRollout(prepareSecondRevert()).id();
+        finishAllRollouts();
+        groups.restoreGroup("g2", RESTORE_TIME, false);
+        now = RESTORE_TIME.plusSeconds(1);
+
+        service.controlRollout(
+                new RolloutApi.ControlRequest(new MigrationApi.ControlRequest(id, Action.RETRY, 0), List.of()));
+        finishAllRollouts();
+
+        State state = service.showRollout(id).groups().get(1).state();
+        ExpectedFailure.assertStillFails(
+                "bug-second-revert-after-restore", () -> assertThat(state).isEqualTo(State.COMPLETED));
+    }
+
+    /** Completes m1 and its revert, and returns the request that reverts the latter. */
+    private RolloutApi.ControlRequest prepareSecondRevert() {
+        startRollout(0, 5, false);
+        finishAllRollouts();
+        String id = applyControl(Action.REVERT).id();
+        finishAllRollouts();
+        return new RolloutApi.ControlRequest(new MigrationApi.ControlRequest(id, Action.REVERT, 0), List.of());
     }
 
     @Test
