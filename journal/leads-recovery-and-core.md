@@ -61,3 +61,15 @@ All but the first were run on real processes, on a machine with a load of about 
 | Two recoveries rank statuses of different instants, so both might retire | Not seen in 10 simultaneous starts with writers and a silent host: one retired in nine, and neither within 6 s in one. A node reads its own status last, so it needs a write between that read and the retirement, or a restart of the winner during one poll. No data is deleted. Only an agreement of both groups would close the window. |
 | A node is promoted while `SuccessorMonitor` delays its SQL listener | True, and not changed. With a silent non-member and a primary killed during that delay, the starting node was promoted in four of five runs, and writes resumed when its listener opened, after 1.2 to 10.7 s. The monitor adds 1 s for a silent host, and at most 5 s. Without it, a replaced group would serve. |
 | A recovery by 6b45cd6 ranks below an earlier one by 0.2.0 | True, as for a [clock that is behind](bug-former-sole-member-stays-primary.md). Beside two sole members, a new router chose the earlier one, and `status` reported a critical problem. After `node add`, the earlier one retired. 6b45cd6 reports no time of its recovery or use, so both orders give the same statuses. |
+
+## Open leads from the tests of 354fcc9
+
+From reading, not run:
+
+- `node add` or `node replace` during `no_majority` may copy the damaged voter, and so decide for it.
+- Volumes exchanged on every host of two replicated groups; a rebuild from a snapshot on a sole member's volume.
+- `SchemaState` covers all tables, so a rollout's cut-over during DDL without an effect counts as use.
+- `lacksRevertedMigration` is also true if the original has left the history of 1,000 migrations.
+- A node that does not answer the external-open request; a source that stalls after its acknowledgement; `assignId` on a full disk.
+
+Seen: `migration complete` is no use, although it changes the layout. `ALTER TABLE ... ENGINE=InnoDB` and `TRUNCATE` of an empty table are.
