@@ -6,9 +6,8 @@
 
 **Cause.** Both operands became doubles. MySQL converts the constant to the column's type instead. For `BETWEEN` and a list of mixed types, its answer depends on whether it uses an index.
 
-**Fix.** The comparison operators and `IN` are exact for such operands, except in stored expressions of earlier releases. The operators gave MySQL's rows in all 288 cases of a matrix of operators, boundary values and indexes.
+**Fix.** The comparison operators and `IN` of constants are exact for such operands, except in stored expressions of earlier releases. The operators gave MySQL's rows in all 288 cases of a matrix of operators, boundary values and indexes.
 
 **Open.** `b IN (SELECT 1.5e18)` still compares doubles. No fix was tried: the subquery's column would have to count as a constant.
-`b IN (1.5e18, column)` is now exact, where MySQL compares doubles.
 
 **Test.** `BigintComparisonTest`, whose `roundsNoColumnForConstantSubquery` is the expected failure.

@@ -245,12 +245,11 @@ public record Comparison(Domain domain, Collation collation, String operation, i
             case EXACT -> operand.getKind().isString() ? Conversions.toDecimal(operand) : Conversions.toNumber(operand);
             case DOUBLE -> Conversions.toDouble(operand);
             case BIGINT ->
-                (operand.getKind().isInteger() ? operand : Conversions.toDouble(operand))
-                        .mapValue(
-                                ColumnType.of(TypeKind.DECIMAL),
-                                (value, context) -> value instanceof Double || context.usesVersion2Results()
-                                        ? new BigDecimal(((Number) value).doubleValue())
-                                        : value);
+                operand.mapValue(
+                        ColumnType.of(TypeKind.DECIMAL),
+                        (value, context) -> operand.getKind().isFloatingPoint() || context.usesVersion2Results()
+                                ? new BigDecimal(((Number) value).doubleValue())
+                                : value);
             case YEAR ->
                 Conversions.toDouble(
                         operand.constant() ? operand.mapValue(operand.type(), Comparison::checkYearConstant) : operand);

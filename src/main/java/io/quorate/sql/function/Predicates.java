@@ -244,8 +244,11 @@ final class Predicates {
                     && operand.getKind().isInteger()
                     && !operand.getKind().isBitOrYear()
                     && candidate.getKind().isString();
-            return Comparison.of(
+            Comparison comparison = Comparison.of(
                     List.of(operand, readsDouble ? Conversions.toNumber(candidate) : candidate), call.getName());
+            return !isConstantList && comparison.domain() == Comparison.Domain.BIGINT
+                    ? new Comparison(Comparison.Domain.DOUBLE, Collation.BINARY, call.getName())
+                    : comparison;
         };
     }
 
