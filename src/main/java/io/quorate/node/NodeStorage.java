@@ -36,8 +36,6 @@ public final class NodeStorage implements AutoCloseable {
             throws IOException {
         this.directory = directory;
         directory.checkLinks();
-        StorageIdFiles idFiles = new StorageIdFiles(directory);
-        idFiles.checkIds();
         lockFile = directory.acquireLock();
         Path witnessPath = DiskWitness.preparePath(witnessDirectory);
         boolean small = profile == MemoryProfile.SMALL;
@@ -52,6 +50,16 @@ public final class NodeStorage implements AutoCloseable {
             directory.quarantine(directory.getLogDirectory());
         }
         Store intactStore = openIntactStore(directory, storeOptions);
+        StorageIdFiles idFiles = new StorageIdFiles(directory);
+        // The open has shown that no other node uses the tables. Empty ones must not replace a copy in the quarantine.
+        if (intactStore != null && intactStore.getAppliedIndex() > 0 && idFiles.hasForeignTables()) {
+            LOG.error(
+                    "the tables will be rebuilt, because {} and {} have different storage ids: one is another node's",
+                    directory.getTablesDirectory(),
+                    directory.getLogDirectory());
+            intactStore.close();
+            intactStore = null;
+        }
         long appliedIndex = intactStore == null ? 0 : intactStore.getAppliedIndex();
         logFiles = new LogFiles(location, appliedIndex == 0 ? OptionalLong.empty() : OptionalLong.of(appliedIndex));
         if (intactStore == null) {

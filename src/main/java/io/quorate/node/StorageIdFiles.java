@@ -18,19 +18,10 @@ record StorageIdFiles(DataDirectory directory) {
     private static final Logger LOG = LoggerFactory.getLogger(StorageIdFiles.class);
     private static final String NAME_PREFIX = "storage-id-";
 
-    /** Throws if the directories have different ids. A missing id is accepted, because earlier releases write none. */
-    void checkIds() throws IOException {
+    /** Returns false if either directory has no id, because earlier releases write none. */
+    boolean hasForeignTables() throws IOException {
         List<String> logNames = listNames(directory.getLogDirectory());
-        List<String> tablesNames = listNames(directory.getTablesDirectory());
-        if (!logNames.isEmpty() && !logNames.containsAll(tablesNames)) {
-            throw new IOException(
-                    "%s and %s have different storage ids (%s and %s), so one may be another node's; mount this node's volumes, or move the tables away to rebuild them from the group"
-                            .formatted(
-                                    directory.getLogDirectory(),
-                                    directory.getTablesDirectory(),
-                                    logNames,
-                                    tablesNames));
-        }
+        return !logNames.isEmpty() && !logNames.containsAll(listNames(directory.getTablesDirectory()));
     }
 
     /** Gives both directories one id. A failure is only logged, because a node must start on a full disk. */

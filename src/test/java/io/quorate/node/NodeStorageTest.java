@@ -83,29 +83,17 @@ class NodeStorageTest {
         assertThat(tableFile).exists();
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"log", "tables"})
-    void refusesDirectoryOfAnotherNode(String name, @TempDir Path otherRoot) throws IOException {
+    @Test
+    void quarantinesTablesOfAnotherNode(@TempDir Path otherRoot) throws IOException {
         createTables(root);
         createTables(otherRoot);
 
-        swapDirectories(name, otherRoot);
-        assertRefusalKeepsFiles();
+        swapTables(otherRoot);
+        assertThat(readAppliedIndex()).isZero();
+        assertThat(root.resolve("quarantine/tables")).isNotEmptyDirectory();
 
-        swapDirectories(name, otherRoot);
+        swapTables(otherRoot);
         assertThat(readAppliedIndex()).isEqualTo(1);
-    }
-
-    @Test
-    void keepsTablesOfAnotherNodeDespiteDamageMarker(@TempDir Path otherRoot) throws IOException {
-        try (NodeStorage storage = openStorage()) {
-            storage.markTablesDamaged();
-        }
-        createTables(otherRoot);
-
-        swapDirectories("tables", otherRoot);
-
-        assertRefusalKeepsFiles();
     }
 
     @Test
@@ -114,9 +102,10 @@ class NodeStorageTest {
         openStorage(otherRoot).close();
         Path copy = Files.createDirectories(root.resolve("quarantine/tables/copy"));
 
-        swapDirectories("tables", otherRoot);
+        swapTables(otherRoot);
+        createTables(root);
 
-        assertRefusalKeepsFiles();
+        assertThat(readAppliedIndex()).isEqualTo(1);
         assertThat(copy).exists();
     }
 
@@ -141,16 +130,10 @@ class NodeStorageTest {
         }
     }
 
-    private void swapDirectories(String name, Path otherRoot) throws IOException {
-        Path ownDirectory = Files.move(root.resolve(name), root.resolve("moved"));
-        Files.move(otherRoot.resolve(name), root.resolve(name));
-        Files.move(ownDirectory, otherRoot.resolve(name));
-    }
-
-    private void assertRefusalKeepsFiles() throws IOException {
-        List<Path> expectedFiles = Directories.listRecursively(root);
-        assertThatThrownBy(() -> openStorage().close()).hasMessageContaining("different storage ids");
-        assertThat(Directories.listRecursively(root)).containsExactlyInAnyOrderElementsOf(expectedFiles);
+    private void swapTables(Path otherRoot) throws IOException {
+        Path ownTables = Files.move(root.resolve("tables"), root.resolve("moved"));
+        Files.move(otherRoot.resolve("tables"), root.resolve("tables"));
+        Files.move(ownTables, otherRoot.resolve("tables"));
     }
 
     private long readAppliedIndex() throws IOException {
