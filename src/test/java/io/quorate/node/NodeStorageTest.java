@@ -7,6 +7,7 @@ import io.quorate.cluster.MemoryProfile;
 import io.quorate.platform.Directories;
 import io.quorate.store.StoreFixture;
 import io.quorate.store.StoreOptions;
+import io.quorate.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -94,6 +95,22 @@ class NodeStorageTest {
 
         swapTables(otherRoot);
         assertThat(readAppliedIndex()).isEqualTo(1);
+    }
+
+    @Test
+    void keepsTablesThatWereExchangedForOneStart(@TempDir Path otherRoot) throws IOException {
+        createTables(root);
+        createTables(otherRoot);
+        swapTables(otherRoot);
+        openStorage().close();
+        openStorage(otherRoot).close();
+
+        swapTables(otherRoot);
+
+        long appliedIndex = readAppliedIndex();
+        ExpectedFailure.assertStillFails(
+                "bug-exchanged-volumes-delete-tables",
+                () -> assertThat(appliedIndex).isEqualTo(1));
     }
 
     @Test
