@@ -13,8 +13,8 @@
 
 **Cause.** Only `log/state` has the group id, and nothing associated the tables with that log.
 
-**Fix.** Both directories hold an empty file with one random name. If the names differ, the node treats the tables as damaged: it moves them to `quarantine/`, keeps its vote and rebuilds them.
-The first three cases now give the right rows. A restored sole member with foreign tables refused reads, and served every row once its own were back.
+**Fix.** Both directories hold an empty file with one name, which has the node's id and a random part. With another node's tables, the node [refuses to start](bug-exchanged-volumes-delete-tables.md).
+With those of its own earlier disk, it moves them to `quarantine/`, keeps its vote and rebuilds them.
 
 **Rejected by reasoning.**
 
@@ -23,8 +23,8 @@ The first three cases now give the right rows. A restored sole member with forei
 | The group id in the tables | A recovery changes it. After a downgrade, an earlier release would not update it, and the upgrade would discard the only copy. |
 | A comparison, as after an open by another program | The node would apply its log to another catalog, and read the other group's record of completed passes. |
 
-**Cost.** A copy of another member's tables is rebuilt too, unless the operator deletes its id file.
+**Cost.** A copy of another member's tables is refused too, unless the operator deletes its id file.
 
 **Limit.** A missing id detects nothing, so that old data opens. That covers tables which only an earlier release has used, and a copy of a `generation-*` directory alone.
 
-**Test.** `NodeStorageTest.quarantinesTablesOfAnotherNode`, which fails without the fix.
+**Test.** `NodeStorageTest.quarantinesTablesOfEarlierDisk`, which fails without the fix.

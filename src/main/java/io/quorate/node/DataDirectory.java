@@ -81,16 +81,25 @@ public record DataDirectory(Path root) {
      * mount point or a symbolic link stays, and its content moves to a subdirectory.
      */
     void quarantine(Path directory) throws IOException {
+        moveToQuarantine(directory, root.relativize(directory), directory.resolve(QUARANTINE_NAME));
+    }
+
+    /** As {@link #quarantine}, but replaces only content that was quarantined under the same {@code name}. */
+    void quarantineUnderName(Path directory, String name) throws IOException {
+        moveToQuarantine(directory, Path.of(name), directory.resolve(QUARANTINE_NAME, name));
+    }
+
+    private void moveToQuarantine(Path directory, Path name, Path targetOnOwnVolume) throws IOException {
         List<Path> content = listContent(directory);
         if (content.isEmpty()) {
             return;
         }
-        Path target = Files.createDirectories(root.resolve(QUARANTINE_NAME)).resolve(root.relativize(directory));
+        Path target = Files.createDirectories(root.resolve(QUARANTINE_NAME)).resolve(name);
         Directories.deleteRecursively(target);
         if (!tryRenameDirectory(directory, target)) {
-            target = directory.resolve(QUARANTINE_NAME);
+            target = targetOnOwnVolume;
             Directories.deleteRecursively(target);
-            Files.createDirectory(target);
+            Files.createDirectories(target);
             for (Path path : content) {
                 Files.move(path, target.resolve(path.getFileName()));
             }

@@ -119,10 +119,10 @@ public final class Node implements AutoCloseable {
         usageMarker = new UsageMarker(options.config().dataDirectory());
         NodeConfig config = options.config();
         DataDirectory directory = options.getDataDirectory();
-        Path witnessDirectory =
-                WitnessDirectory.getNodeDirectory(options.credentials().clusterId(), config.id());
-        storage = resources.register(
-                new NodeStorage(directory, witnessDirectory, options.memoryProfile(), options.getStoreOptions()));
+        StorageOwner owner = new StorageOwner(options.credentials().clusterId(), config.id());
+        Path witnessDirectory = WitnessDirectory.getNodeDirectory(owner.clusterId(), owner.nodeId());
+        storage = resources.register(new NodeStorage(
+                directory, owner, witnessDirectory, options.memoryProfile(), options.getStoreOptions()));
         store = storage.getStore();
         diskMeter = new DiskMeter(
                 directory.getTablesDirectory(),

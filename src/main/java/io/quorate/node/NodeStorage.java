@@ -32,10 +32,17 @@ public final class NodeStorage implements AutoCloseable {
     private final LogFiles logFiles;
     private final Store store;
 
-    public NodeStorage(DataDirectory directory, Path witnessDirectory, MemoryProfile profile, StoreOptions storeOptions)
+    public NodeStorage(
+            DataDirectory directory,
+            StorageOwner owner,
+            Path witnessDirectory,
+            MemoryProfile profile,
+            StoreOptions storeOptions)
             throws IOException {
         this.directory = directory;
         directory.checkLinks();
+        StorageIdFiles idFiles = new StorageIdFiles(directory);
+        idFiles.checkOwners();
         lockFile = directory.acquireLock();
         Path witnessPath = DiskWitness.preparePath(witnessDirectory);
         boolean small = profile == MemoryProfile.SMALL;
@@ -50,11 +57,11 @@ public final class NodeStorage implements AutoCloseable {
             directory.quarantine(directory.getLogDirectory());
         }
         Store intactStore = openIntactStore(directory, storeOptions);
-        StorageIdFiles idFiles = new StorageIdFiles(directory);
-        // The open has shown that no other node uses the tables. Empty ones must not replace a copy in the quarantine.
-        if (intactStore != null && intactStore.getAppliedIndex() > 0 && idFiles.hasForeignTables()) {
+        // The open has shown that no other node uses the tables. Empty ones fit any log.
+        boolean hasForeignTables = idFiles.hasForeignTables();
+        if (intactStore != null && intactStore.getAppliedIndex() > 0 && hasForeignTables) {
             LOG.error(
-                    "the tables will be rebuilt, because {} and {} have different storage ids: one is another node's",
+                    "the tables will be rebuilt, because {} and {} have different storage ids: one is from an earlier disk of this node",
                     directory.getTablesDirectory(),
                     directory.getLogDirectory());
             intactStore.close();
@@ -63,14 +70,18 @@ public final class NodeStorage implements AutoCloseable {
         long appliedIndex = intactStore == null ? 0 : intactStore.getAppliedIndex();
         logFiles = new LogFiles(location, appliedIndex == 0 ? OptionalLong.empty() : OptionalLong.of(appliedIndex));
         if (intactStore == null) {
-            directory.quarantine(directory.getTablesDirectory());
+            if (hasForeignTables) {
+                idFiles.quarantineForeignTables();
+            } else {
+                directory.quarantine(directory.getTablesDirectory());
+            }
             Directories.deleteRecursively(directory.getOutgoingSnapshotDirectory());
             Files.deleteIfExists(directory.getDamageMarker());
             store = Store.open(directory.getTablesDirectory(), storeOptions);
         } else {
             store = intactStore;
         }
-        idFiles.assignId();
+        idFiles.assignId(owner);
         RecoveredState recovered = logFiles.getRecoveredState();
 
         LOG.info(

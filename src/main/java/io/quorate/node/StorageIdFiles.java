@@ -11,12 +11,28 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Associates a node's tables with its log through an empty file of the same random name in both directories
- * (journal/bug-foreign-tables-are-served.md). The id is in the name, so damage to file contents cannot change it.
+ * Associates a node's tables with its log through an empty file of the same name in both directories
+ * (journal/bug-foreign-tables-are-served.md). The name holds the owner and a random suffix, so damage to file contents
+ * cannot change either.
  */
 record StorageIdFiles(DataDirectory directory) {
     private static final Logger LOG = LoggerFactory.getLogger(StorageIdFiles.class);
     private static final String NAME_PREFIX = "storage-id-";
+
+    /** Throws if the directories have different owners. Earlier releases write no id, so a missing one is accepted. */
+    void checkOwners() throws IOException {
+        List<String> logOwners = listOwners(directory.getLogDirectory());
+        List<String> tablesOwners = listOwners(directory.getTablesDirectory());
+        if (!logOwners.isEmpty() && !logOwners.containsAll(tablesOwners)) {
+            throw new IOException(
+                    "%s and %s belong to different nodes (%s and %s); mount this node's own volumes, or move the tables away to rebuild them from the group"
+                            .formatted(
+                                    directory.getLogDirectory(),
+                                    directory.getTablesDirectory(),
+                                    String.join(", ", logOwners),
+                                    String.join(", ", tablesOwners)));
+        }
+    }
 
     /** Returns false if either directory has no id, because earlier releases write none. */
     boolean hasForeignTables() throws IOException {
@@ -24,11 +40,19 @@ record StorageIdFiles(DataDirectory directory) {
         return !logNames.isEmpty() && !logNames.containsAll(listNames(directory.getTablesDirectory()));
     }
 
+    /** Keeps foreign tables under their id, because the quarantine may hold the only copy of the log's own. */
+    void quarantineForeignTables() throws IOException {
+        Path tables = directory.getTablesDirectory();
+        directory.quarantineUnderName(tables, listNames(tables).getFirst());
+    }
+
     /** Gives both directories one id. A failure is only logged, because a node must start on a full disk. */
-    void assignId() {
+    void assignId(StorageOwner owner) {
         try {
             List<String> logNames = listNames(directory.getLogDirectory());
-            String name = logNames.isEmpty() ? NAME_PREFIX + UUID.randomUUID() : logNames.getFirst();
+            String name = logNames.isEmpty()
+                    ? NAME_PREFIX + owner.nodeId() + "@" + owner.clusterId() + "." + UUID.randomUUID()
+                    : logNames.getFirst();
             // A new id reaches the log last, so that no crash leaves two different ids.
             replaceFiles(directory.getTablesDirectory(), name);
             replaceFiles(directory.getLogDirectory(), name);
@@ -50,6 +74,12 @@ record StorageIdFiles(DataDirectory directory) {
         }
         Files.createFile(parent.resolve(name));
         Directories.syncDirectory(parent);
+    }
+
+    private static List<String> listOwners(Path parent) throws IOException {
+        return listNames(parent).stream()
+                .map(name -> name.substring(NAME_PREFIX.length()).replaceFirst("\\.[^.]*$", ""))
+                .toList();
     }
 
     private static List<String> listNames(Path parent) throws IOException {

@@ -2,21 +2,23 @@ package io.quorate.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.quorate.cluster.MemoryProfile;
 import io.quorate.platform.Directories;
 import io.quorate.store.StoreFixture;
 import io.quorate.store.StoreOptions;
-import io.quorate.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Opens data directories with a subdirectory on another file system, or of another node. */
@@ -85,32 +87,59 @@ class NodeStorageTest {
     }
 
     @Test
-    void quarantinesTablesOfAnotherNode(@TempDir Path otherRoot) throws IOException {
+    void quarantinesTablesOfEarlierDisk(@TempDir Path otherRoot) throws IOException {
         createTables(root);
         createTables(otherRoot);
+        String otherId = readStorageId(otherRoot);
 
         swapTables(otherRoot);
         assertThat(readAppliedIndex()).isZero();
-        assertThat(root.resolve("quarantine/tables")).isNotEmptyDirectory();
+        assertThat(root.resolve("quarantine", otherId)).isNotEmptyDirectory();
 
         swapTables(otherRoot);
         assertThat(readAppliedIndex()).isEqualTo(1);
     }
 
-    @Test
-    void keepsTablesThatWereExchangedForOneStart(@TempDir Path otherRoot) throws IOException {
+    @ParameterizedTest
+    @CsvSource({"1, n2", "2, n1"})
+    void keepsTablesThatWereExchangedForOneStart(long clusterNumber, String nodeId, @TempDir Path otherRoot)
+            throws IOException {
+        StorageOwner otherOwner = new StorageOwner(new UUID(0, clusterNumber), nodeId);
+        openStorage(otherRoot, otherOwner).close();
         createTables(root);
         createTables(otherRoot);
         swapTables(otherRoot);
-        openStorage().close();
-        openStorage(otherRoot).close();
+        List<Path> expectedFiles = Directories.listRecursively(root);
+        Throwable failure = catchThrowable(() -> openStorage().close());
+        Throwable otherFailure =
+                catchThrowable(() -> openStorage(otherRoot, otherOwner).close());
+        List<Path> files = Directories.listRecursively(root);
 
         swapTables(otherRoot);
 
-        long appliedIndex = readAppliedIndex();
-        ExpectedFailure.assertStillFails(
-                "bug-exchanged-volumes-delete-tables",
-                () -> assertThat(appliedIndex).isEqualTo(1));
+        assertThat(readAppliedIndex()).isEqualTo(1);
+        assertThat(failure).hasMessageContaining("belong to different nodes");
+        assertThat(otherFailure).hasMessageContaining("belong to different nodes");
+        assertThat(files).containsExactlyInAnyOrderElementsOf(expectedFiles);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsQuarantinedTablesWhenTheirLogReturns(boolean hasTablesVolume) throws IOException {
+        if (hasTablesVolume) {
+            Files.createSymbolicLink(root.resolve("tables"), otherDisk);
+        }
+        createTables(root);
+        String storageId = readStorageId(root);
+        Path unmountedLog = Files.move(root.resolve("log"), root.resolve("unmounted"));
+        createTables(root);
+
+        Directories.deleteRecursively(root.resolve("log"));
+        Files.move(unmountedLog, root.resolve("log"));
+
+        assertThat(readAppliedIndex()).isZero();
+        assertThat(root.resolve(hasTablesVolume ? "tables/quarantine" : "quarantine/tables", storageId))
+                .exists();
     }
 
     @Test
@@ -130,9 +159,7 @@ class NodeStorageTest {
     @ValueSource(strings = {"", "log", "tables"})
     void keepsTablesIfStorageIdIsMissing(String name) throws IOException {
         createTables(root);
-        List<Path> idFiles = Directories.listRecursively(root.resolve(name)).stream()
-                .filter(path -> path.toFile().getName().startsWith("storage-id-"))
-                .toList();
+        List<Path> idFiles = listStorageIdFiles(root.resolve(name));
         assertThat(idFiles).isNotEmpty();
         idFiles.forEach(Directories::deleteRecursively);
 
@@ -153,6 +180,19 @@ class NodeStorageTest {
         Files.move(ownTables, otherRoot.resolve("tables"));
     }
 
+    private static String readStorageId(Path dataDirectory) throws IOException {
+        return listStorageIdFiles(dataDirectory.resolve("log"))
+                .getFirst()
+                .toFile()
+                .getName();
+    }
+
+    private static List<Path> listStorageIdFiles(Path directory) throws IOException {
+        return Directories.listRecursively(directory).stream()
+                .filter(path -> path.toFile().getName().startsWith("storage-id-"))
+                .toList();
+    }
+
     private long readAppliedIndex() throws IOException {
         try (NodeStorage storage = openStorage()) {
             return storage.getStore().getAppliedIndex();
@@ -164,8 +204,13 @@ class NodeStorageTest {
     }
 
     private NodeStorage openStorage(Path dataDirectory) throws IOException {
+        return openStorage(dataDirectory, new StorageOwner(new UUID(0, 1), "n1"));
+    }
+
+    private NodeStorage openStorage(Path dataDirectory, StorageOwner owner) throws IOException {
         return new NodeStorage(
                 new DataDirectory(dataDirectory),
+                owner,
                 memoryDirectory.resolve("witness"),
                 MemoryProfile.SMALL,
                 StoreOptions.SMALL);

@@ -5,7 +5,6 @@ import io.quorate.cli.ClusterCommand;
 import io.quorate.cli.TextFormat;
 import io.quorate.cluster.NodeConfig;
 import io.quorate.cluster.OperationException;
-import io.quorate.cluster.WitnessDirectory;
 import io.quorate.cluster.admin.NodeStatus;
 import io.quorate.cluster.security.Credentials;
 import io.quorate.node.backup.BackupCreator;
@@ -16,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -137,12 +137,11 @@ public final class BackupCommand {
                         "cannot restore into group %s: nodes %s run with its present data; stop them first"
                                 .formatted(node.group(), activeIds));
             }
-            Path witnessDirectory = WitnessDirectory.getNodeDirectory(
-                    Credentials.read(getCluster()).clusterId(), nodeId);
+            UUID clusterId = Credentials.read(getCluster()).clusterId();
             Result result = Result.of(
                     directory,
                     Backups.restoreBackup(
-                            directory, node, witnessDirectory, getCluster().memoryProfile()));
+                            directory, node, clusterId, getCluster().memoryProfile()));
             printResult(
                     result,
                     result.formatText("restored") + "\nStart " + nodeId

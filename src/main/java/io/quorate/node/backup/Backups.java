@@ -3,10 +3,12 @@ package io.quorate.node.backup;
 import io.quorate.cluster.MemoryProfile;
 import io.quorate.cluster.NodeConfig;
 import io.quorate.cluster.OperationException;
+import io.quorate.cluster.WitnessDirectory;
 import io.quorate.cluster.admin.GroupMember;
 import io.quorate.migration.StoredMigrations;
 import io.quorate.node.DataDirectory;
 import io.quorate.node.NodeStorage;
+import io.quorate.node.StorageOwner;
 import io.quorate.platform.Directories;
 import io.quorate.replication.LogBase;
 import io.quorate.replication.LogPosition;
@@ -24,6 +26,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.List;
+import java.util.UUID;
 
 /** The operations of {@code quorate backup}. They run in the command's process. */
 public final class Backups {
@@ -41,8 +44,8 @@ public final class Backups {
     }
 
     /** Makes the stopped, empty {@code node} the only member of a group with a new identity and the backup's tables. */
-    public static BackupManifest restoreBackup(
-            Path directory, NodeConfig node, Path witnessDirectory, MemoryProfile profile) throws IOException {
+    public static BackupManifest restoreBackup(Path directory, NodeConfig node, UUID clusterId, MemoryProfile profile)
+            throws IOException {
         DataDirectory dataDirectory = new DataDirectory(node.dataDirectory());
         String remedy = "stop node " + node.id() + " and move its data directory away";
         // These two may be mount points or symbolic links.
@@ -51,7 +54,10 @@ public final class Backups {
         Arrays.stream(subdirectories).forEach(subdirectory -> requireEmptyDirectory(subdirectory, remedy));
         // A backup with a damaged index still holds the rows.
         BackupManifest manifest = verifyFiles(directory);
-        try (NodeStorage storage = new NodeStorage(dataDirectory, witnessDirectory, profile, StoreOptions.SMALL)) {
+        StorageOwner owner = new StorageOwner(clusterId, node.id());
+        Path witnessDirectory = WitnessDirectory.getNodeDirectory(clusterId, node.id());
+        try (NodeStorage storage =
+                new NodeStorage(dataDirectory, owner, witnessDirectory, profile, StoreOptions.SMALL)) {
             Path copy = Files.createDirectory(dataDirectory.getIncomingSnapshotDirectory());
             for (BackupManifest.TableFile file : manifest.files()) {
                 Files.copy(
