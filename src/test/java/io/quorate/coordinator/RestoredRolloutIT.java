@@ -1,10 +1,13 @@
 package io.quorate.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.quorate.cluster.NodeConfig;
 import io.quorate.cluster.admin.Empty;
 import io.quorate.cluster.admin.Endpoint;
+import io.quorate.cluster.admin.migration.GroupMigration;
+import io.quorate.cluster.admin.migration.MigrationApi;
 import io.quorate.cluster.status.ClusterReport;
 import io.quorate.platform.Directories;
 import io.quorate.testing.ClusterFixture;
@@ -105,6 +108,38 @@ class RestoredRolloutIT {
         assertThat(readGroup("narrow", 1).get("state").asString()).isEqualTo("running");
         CLUSTER.runCommand("migration", "cancel", "narrow", "--wait", "--timeout=2m")
                 .assertExitCode(1);
+    }
+
+    @Test
+    void rejectsResumeThatWasSentBeforeRestore() {
+        startRollout("delayed", SampleTable.NARROW_QUANTITY, "--max-rows-per-second=1", "--max-concurrent-groups=2");
+        CLUSTER.runJsonCommand("backup", "create", "g2", backup.toString());
+        MigrationApi.ShowRequest show = new MigrationApi.ShowRequest("delayed");
+        long revision = callPrimary(MigrationApi.SHOW, show).rolloutRevision();
+        MigrationApi.ControlRequest resume = new MigrationApi.ControlRequest(
+                "delayed", MigrationApi.Action.RESUME, 1, 1, null, revision, MigrationApi.NO_RESTORE_ID);
+        String coordinatorId = CLUSTER.getConfig().getCoordinator(null).id();
+
+        CLUSTER.getProcess(coordinatorId).pause();
+        try {
+            restoreGroup("g2");
+
+            assertThatThrownBy(() -> callPrimary(MigrationApi.CONTROL, resume))
+                    .hasMessageContaining("expected_restore_id=none");
+            assertThat(callPrimary(MigrationApi.SHOW, show).state()).isEqualTo(GroupMigration.State.PAUSED);
+        } finally {
+            CLUSTER.getProcess(coordinatorId).resume();
+        }
+        ClusterFixture.waitUntil(
+                "status lists the pause", () -> readProblems().contains("rollout delayed: paused after a restore"));
+        CLUSTER.runJsonCommand("migration", "throttle", "delayed", "--max-rows-per-second=0");
+        CLUSTER.runJsonCommand("migration", "resume", "delayed", "--wait", "--timeout=2m");
+    }
+
+    private static <Q, R> R callPrimary(Endpoint<Q, R> endpoint, Q request) {
+        return CLUSTER.getCluster()
+                .getClient()
+                .callPrimary(CLUSTER.getConfig().getGroup("g2"), endpoint, request, ClusterFixture.TIMEOUT);
     }
 
     @Test

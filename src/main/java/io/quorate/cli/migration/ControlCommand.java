@@ -106,7 +106,8 @@ abstract class ControlCommand extends ShowCommand {
                     0,
                     0,
                     new MigrationApi.RevertOptions(maxRowsPerSecond, postponeCutOver),
-                    0);
+                    0,
+                    null);
         }
 
         @Override

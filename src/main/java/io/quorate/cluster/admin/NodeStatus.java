@@ -2,6 +2,7 @@ package io.quorate.cluster.admin;
 
 import io.quorate.platform.HostLoad;
 import java.time.Instant;
+import java.util.HexFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -152,6 +153,14 @@ public record NodeStatus(
 
     /** Returns a value that changes with each restore or recovery of the group, and is null before the first. */
     public @Nullable String getRestoreId() {
+        return computeRestoreId(epoch, groupId);
+    }
+
+    public static @Nullable String computeRestoreId(long epoch, @Nullable String groupId) {
         return epoch < FIRST_RESTORED_EPOCH ? null : groupId;
+    }
+
+    public static String formatGroupId(long groupId) {
+        return HexFormat.of().toHexDigits(groupId);
     }
 }

@@ -151,7 +151,8 @@ record GroupReconciler(GroupGateway gateway, Rollout rollout, GroupTask task, Ro
                             0,
                             0,
                             new MigrationApi.RevertOptions(controls.maxRowsPerSecond(), postponed),
-                            controls.revision()));
+                            controls.revision(),
+                            getExpectedRestoreId()));
         }
         MigrationRequest request = rollout.migration();
         return gateway.callPrimary(
@@ -164,7 +165,8 @@ record GroupReconciler(GroupGateway gateway, Rollout rollout, GroupTask task, Ro
                         postponed,
                         controls.maxRowsPerSecond(),
                         request.onConflict(),
-                        controls.revision()));
+                        controls.revision(),
+                        getExpectedRestoreId()));
     }
 
     private GroupMigration sendControls(GroupMigration observed) {
@@ -218,6 +220,11 @@ record GroupReconciler(GroupGateway gateway, Rollout rollout, GroupTask task, Ro
                         task.controls().maxRowsPerSecond(),
                         expectedAttempt,
                         null,
-                        task.controls().revision()));
+                        task.controls().revision(),
+                        getExpectedRestoreId()));
+    }
+
+    private String getExpectedRestoreId() {
+        return Objects.requireNonNullElse(task.restoreId(), MigrationApi.NO_RESTORE_ID);
     }
 }

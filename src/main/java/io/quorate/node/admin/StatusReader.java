@@ -11,7 +11,6 @@ import io.quorate.replication.ReplicationStatus;
 import io.quorate.store.GroupVersion;
 import java.io.File;
 import java.time.Duration;
-import java.util.HexFormat;
 import java.util.concurrent.TimeUnit;
 
 /** Assembles the status of this node. Thread-safe. */
@@ -37,7 +36,7 @@ final class StatusReader {
         return new NodeStatus(
                 node.config().id(),
                 node.config().group(),
-                state == State.EMPTY ? null : HexFormat.of().toHexDigits(replication.groupId()),
+                state == State.EMPTY ? null : NodeStatus.formatGroupId(replication.groupId()),
                 state == State.RUNNING || state == State.PROMOTING ? NodeStatus.Role.PRIMARY : NodeStatus.Role.REPLICA,
                 state,
                 NodeStatus.Trust.valueOf(replication.trust().name()),

@@ -86,6 +86,7 @@ final class MigrationEndpoints {
     }
 
     private GroupMigration startMigration(long epoch, MigrationRequest request, UnaryOperator<MigrationEntry> fence) {
+        fences.checkRestoreId(epoch, request.expectedRestoreId());
         checkId(request.id());
         checkRate(request.maxRowsPerSecond());
         MigrationSpec existing =
@@ -109,6 +110,7 @@ final class MigrationEndpoints {
     }
 
     GroupMigration controlMigration(long epoch, ControlRequest request) {
+        fences.checkRestoreId(epoch, request.expectedRestoreId());
         String id =
                 request.action() == MigrationApi.Action.REVERT ? MigrationApi.getRevertId(request.id()) : request.id();
         return fences.runFenced(id, request.rolloutRevision(), fence -> applyControl(epoch, request, fence));

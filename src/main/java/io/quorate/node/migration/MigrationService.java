@@ -95,7 +95,7 @@ public final class MigrationService implements AutoCloseable {
                 builds,
                 engine,
                 scheduler::requestStep));
-        RolloutFences fences = new RolloutFences(local.store(), storedMigrations, committer);
+        RolloutFences fences = new RolloutFences(local.store(), storedMigrations, committer, group.replica());
         MigrationDescriber describer =
                 new MigrationDescriber(group.name(), migrations, reports, drivers, planner, fences);
         endpoints = new MigrationEndpoints(

@@ -1,9 +1,11 @@
 package io.quorate.node.migration;
 
 import io.quorate.cluster.OperationException;
+import io.quorate.cluster.admin.NodeStatus;
 import io.quorate.cluster.admin.migration.MigrationApi;
 import io.quorate.migration.MigrationEntry;
 import io.quorate.migration.StoredMigrations;
+import io.quorate.node.replica.Replica;
 import io.quorate.store.GroupVersion;
 import io.quorate.store.Store;
 import java.util.function.Function;
@@ -11,7 +13,7 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Rejects the requests that a coordinator has computed from an outdated read of its rollout. Thread-safe. */
-record RolloutFences(Store store, StoredMigrations migrations, EntryCommitter committer) {
+record RolloutFences(Store store, StoredMigrations migrations, EntryCommitter committer, Replica replica) {
     /** Returns 0 if {@code id} belongs to no rollout, and null if the group version has no fences. */
     @Nullable
     Long findRevision(String id) {
@@ -26,6 +28,15 @@ record RolloutFences(Store store, StoredMigrations migrations, EntryCommitter co
                     .join();
         }
         return new MigrationApi.Fence(fence.id(), migrations.readRolloutRevision(fence.id()));
+    }
+
+    /** Implements {@link MigrationApi#checkRestoreId}. The result holds for every entry of {@code epoch}. */
+    void checkRestoreId(long epoch, @Nullable String expectedRestoreId) {
+        if (expectedRestoreId != null) {
+            String groupId =
+                    NodeStatus.formatGroupId(replica.fetchStatus().join().groupId());
+            MigrationApi.checkRestoreId(expectedRestoreId, NodeStatus.computeRestoreId(epoch, groupId));
+        }
     }
 
     /** Gives {@code request} the function that fences its entry. A {@code revision} of 0 means no rollout. */

@@ -6,6 +6,7 @@ import io.quorate.cluster.admin.Endpoint;
 import io.quorate.cluster.admin.GroupView;
 import io.quorate.cluster.admin.GroupViewBuilder;
 import io.quorate.cluster.admin.NodeApi;
+import io.quorate.cluster.admin.NodeStatus;
 import io.quorate.cluster.admin.migration.GroupMigration;
 import io.quorate.cluster.admin.migration.GroupMigration.State;
 import io.quorate.cluster.admin.migration.MigrationApi;
@@ -24,6 +25,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -40,6 +42,9 @@ public final class FakeGroups implements GroupGateway {
     final Map<String, MigrationApi.Estimate> estimates = new ConcurrentHashMap<>();
     public final Map<String, Double> etaSeconds = new ConcurrentHashMap<>();
     volatile UnaryOperator<GroupViewBuilder> configureView = UnaryOperator.identity();
+    /** Runs before a group handles a request for one migration. */
+    volatile Consumer<Object> requestListener = _ -> {};
+
     private final Map<List<String>, FakeMigration> migrations = new LinkedHashMap<>();
     final Map<String, Long> observedEpochs = new ConcurrentHashMap<>();
     private final Map<String, Long> restoredEpochs = new HashMap<>();
@@ -70,9 +75,7 @@ public final class FakeGroups implements GroupGateway {
             return endpoint.responseType().cast(estimates.getOrDefault(group, new MigrationApi.Estimate(1_000, 7.5)));
         }
         if (endpoint.equals(NodeApi.STATUS)) {
-            GroupViewBuilder view = new GroupViewBuilder(group).setEpoch(restoredEpochs.getOrDefault(group, 1L));
-            return endpoint.responseType()
-                    .cast(configureView.apply(view).build().findPrimaryStatus().orElseThrow());
+            return endpoint.responseType().cast(getPrimaryStatus(group));
         }
         if (endpoint.equals(MigrationApi.LIST)) {
             return endpoint.responseType()
@@ -80,6 +83,16 @@ public final class FakeGroups implements GroupGateway {
                             .filter(migration -> migration.group.equals(group))
                             .map(FakeMigration::describeMigration)
                             .toList()));
+        }
+        requestListener.accept(request);
+        String expectedRestoreId = switch (request) {
+            case MigrationRequest start -> start.expectedRestoreId();
+            case MigrationApi.ControlRequest control -> control.expectedRestoreId();
+            default -> null;
+        };
+        if (expectedRestoreId != null) {
+            MigrationApi.checkRestoreId(
+                    expectedRestoreId, getPrimaryStatus(group).getRestoreId());
         }
         FakeMigration migration = switch (request) {
             case MigrationRequest start -> startMigration(group, start);
@@ -89,6 +102,11 @@ public final class FakeGroups implements GroupGateway {
             default -> throw new AssertionError(request);
         };
         return endpoint.responseType().cast(migration.describeMigration());
+    }
+
+    private NodeStatus getPrimaryStatus(String group) {
+        GroupViewBuilder view = new GroupViewBuilder(group).setEpoch(restoredEpochs.getOrDefault(group, 1L));
+        return configureView.apply(view).build().findPrimaryStatus().orElseThrow();
     }
 
     synchronized List<String> listGroups(State state) {
@@ -218,7 +236,8 @@ public final class FakeGroups implements GroupGateway {
                                     control.getRevertOptions().selectPostponement(false),
                                     control.getRevertOptions().selectRate(0),
                                     request.onConflict(),
-                                    control.rolloutRevision()));
+                                    control.rolloutRevision(),
+                                    control.expectedRestoreId()));
                 }
             }
             return this;

@@ -786,6 +786,43 @@ class RolloutServiceTest {
     }
 
     @Test
+    void keepsRestoredMigrationPausedDespiteDelayedResume() {
+        startRollout(0, 1, false);
+        applyControl(Action.PAUSE);
+        restoreBeforeRequest(MigrationApi.ControlRequest.class);
+
+        applyControl(Action.RESUME);
+
+        assertThat(groups.listGroups(State.PAUSED)).containsExactly("g1");
+        assertRunningGroups();
+        applyControl(Action.RESUME);
+        assertRunningGroups("g1");
+    }
+
+    @Test
+    void startsNoMigrationInRestoredGroupDespiteDelayedStart() {
+        restoreBeforeRequest(MigrationRequest.class);
+
+        startRollout(1, 1, false);
+
+        assertThat(groups.listAttempts("g1")).isEmpty();
+        service.advanceRollouts();
+        applyControl(Action.RESUME);
+        finishAllRollouts();
+        assertState(State.COMPLETED);
+    }
+
+    /** Restores g1 while the next request of {@code requestType} is in transit. */
+    private void restoreBeforeRequest(Class<?> requestType) {
+        groups.requestListener = request -> {
+            if (requestType.isInstance(request)) {
+                groups.requestListener = _ -> {};
+                groups.restoreGroup("g1", RESTORE_TIME, true);
+            }
+        };
+    }
+
+    @Test
     void runsRetryThatFollowsRestore() {
         startRollout(0, 1, false);
         applyControl(Action.CANCEL, "g2");

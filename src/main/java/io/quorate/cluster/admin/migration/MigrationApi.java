@@ -1,5 +1,6 @@
 package io.quorate.cluster.admin.migration;
 
+import io.quorate.cluster.OperationException;
 import io.quorate.cluster.admin.Empty;
 import io.quorate.cluster.admin.Endpoint;
 import java.util.List;
@@ -44,7 +45,25 @@ public final class MigrationApi {
     /** A group with this many migrations removes the oldest finished one for each new one. */
     public static final int MAX_RETAINED_MIGRATION_COUNT = 1_000;
 
+    /** The expected restore id of a group that was never restored or recovered. */
+    public static final String NO_RESTORE_ID = "none";
+
     private MigrationApi() {}
+
+    /**
+     * Rejects a request that a coordinator computed before the last restore of the group. A {@link #FENCE} cannot, because
+     * it is restored too.
+     *
+     * @param expectedRestoreId null accepts any {@code restoreId}
+     */
+    public static void checkRestoreId(@Nullable String expectedRestoreId, @Nullable String restoreId) {
+        String actual = Objects.requireNonNullElse(restoreId, NO_RESTORE_ID);
+        if (expectedRestoreId != null && !expectedRestoreId.equals(actual)) {
+            // A coordinator would record a refusal as the outcome of the migration.
+            throw OperationException.ofFailure("outdated request of a rollout: expected_restore_id=%s, restore_id=%s"
+                    .formatted(expectedRestoreId, actual));
+        }
+    }
 
     /** Returns the id of the migration that reverts migration {@code id}. It is the same in every group. */
     public static String getRevertId(String id) {
@@ -80,6 +99,7 @@ public final class MigrationApi {
      * @param expectedAttempt if not 0, the request has no effect on any other attempt
      * @param revertOptions applies to {@code REVERT} only
      * @param rolloutRevision see {@link #FENCE}; 0 if the request is not a rollout's
+     * @param expectedRestoreId see {@link #checkRestoreId}
      */
     public record ControlRequest(
             String id,
@@ -87,13 +107,14 @@ public final class MigrationApi {
             long maxRowsPerSecond,
             int expectedAttempt,
             @Nullable RevertOptions revertOptions,
-            long rolloutRevision) {
+            long rolloutRevision,
+            @Nullable String expectedRestoreId) {
         public ControlRequest(String id, Action action, long maxRowsPerSecond) {
             this(id, action, maxRowsPerSecond, 0);
         }
 
         public ControlRequest(String id, Action action, long maxRowsPerSecond, int expectedAttempt) {
-            this(id, action, maxRowsPerSecond, expectedAttempt, null, 0);
+            this(id, action, maxRowsPerSecond, expectedAttempt, null, 0, null);
         }
 
         public RevertOptions getRevertOptions() {

@@ -1,10 +1,13 @@
 package io.quorate.cluster.admin.migration;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * A schema change to run. The client always chooses {@code id}, so that it can repeat the request after a lost reply.
  *
  * @param maxRowsPerSecond the backfill rate limit on each node, or 0 for none
  * @param rolloutRevision see {@link MigrationApi#FENCE}; 0 if the request is not a rollout's
+ * @param expectedRestoreId see {@link MigrationApi#checkRestoreId}
  */
 public record MigrationRequest(
         String id,
@@ -13,7 +16,8 @@ public record MigrationRequest(
         boolean postponeCutOver,
         long maxRowsPerSecond,
         OnConflict onConflict,
-        long rolloutRevision) {
+        long rolloutRevision,
+        @Nullable String expectedRestoreId) {
     public MigrationRequest(
             String id,
             String database,
@@ -21,7 +25,7 @@ public record MigrationRequest(
             boolean postponeCutOver,
             long maxRowsPerSecond,
             OnConflict onConflict) {
-        this(id, database, statement, postponeCutOver, maxRowsPerSecond, onConflict, 0);
+        this(id, database, statement, postponeCutOver, maxRowsPerSecond, onConflict, 0, null);
     }
 
     /** What happens when a row does not fit the new layout. */
