@@ -188,16 +188,17 @@ final class MigrationEndpoints {
             UnaryOperator<MigrationEntry> fence,
             long rolloutRevision) {
         long previousCounter = planner.getNextAutoIncrement(spec);
+        boolean isChangePredicted = rolloutRevision == 0 && planner.predictsChange(spec);
         submitter.submitMigration(epoch, spec, controls, fence).join();
-        if (rolloutRevision == 0 && mayChangeTable(spec, previousCounter)) {
+        if (rolloutRevision == 0 && mayChangeTable(spec, previousCounter, isChangePredicted)) {
             submissionListener.run();
         }
     }
 
-    /** A queued migration has no plan yet, so it counts as a change. */
-    private boolean mayChangeTable(MigrationSpec spec, long previousCounter) {
+    /** A queued migration has no plan yet, so {@code isChangePredicted} decides. */
+    private boolean mayChangeTable(MigrationSpec spec, long previousCounter, boolean isChangePredicted) {
         return switch (getMigration(spec.id()).stage()) {
-            case Stage.Queued _ -> true;
+            case Stage.Queued _ -> isChangePredicted;
             case Stage.Running running ->
                 running.plan().changesDefinition() || running.plan().autoIncrement() != 0;
             case Stage.Completed completed ->

@@ -36,6 +36,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** Plans a migration against the current catalog, and checks that it can run. Failures are {@code SqlException}s. */
@@ -101,6 +103,42 @@ final class MigrationPlanner {
 
     long getNextAutoIncrement(MigrationSpec spec) {
         return store.getNextAutoIncrement(spec.tableId());
+    }
+
+    /** Returns whether {@code spec} may change its table once the unfinished migrations of that table have completed. */
+    boolean predictsChange(MigrationSpec spec) {
+        // A cut-over moves a change from the migrations to the catalog, so they are read in this order.
+        List<Migration> unfinished = migrations.get().listUnfinished();
+        TableDefinition stored = store.getCatalog().findTable(spec.tableId());
+        if (stored == null) {
+            return false;
+        }
+        TableDefinition table = RowNumberColumn.removeFrom(stored);
+        LongSupplier unusedKeyspaceIds = new AtomicLong(Long.MAX_VALUE)::getAndDecrement;
+        for (Migration predecessor : unfinished) {
+            if (predecessor.spec().tableId() == spec.tableId()) {
+                table = predictTarget(predecessor.spec(), table).orElse(table).assignKeyspaceIds(unusedKeyspaceIds);
+            }
+        }
+        return predictTarget(spec, table).isPresent();
+    }
+
+    /** Returns nothing if {@code spec} is invalid for {@code source}, or changes neither it nor its counter. */
+    private Optional<TableDefinition> predictTarget(MigrationSpec spec, TableDefinition source) {
+        try {
+            if (spec.revertedId() != null) {
+                return Optional.of(planInverse(spec.revertedId(), source)).filter(target -> !target.equals(source));
+            }
+            AlterPlan plan = DdlParser.parseAlterTable(spec.statement(), spec.defaultDatabase())
+                    .planChange(
+                            source,
+                            Instant.now(),
+                            spec.zone(),
+                            store.getGroupVersion().getExpressionVersion());
+            return Optional.of(plan.target()).filter(target -> !target.equals(source) || plan.autoIncrement() != 0);
+        } catch (SqlException e) {
+            return Optional.empty();
+        }
     }
 
     MigrationPlan planChange(MigrationSpec spec, Instant time) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.quorate.testing.ClusterFixture;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -55,6 +56,37 @@ class UsageIT {
                 "--timeout=2m");
 
         assertThat(isUsed("g2-n1")).isEqualTo(expectedUse);
+    }
+
+    /** The predecessor changes the default of the column from 1 to 2. */
+    @ParameterizedTest
+    @CsvSource({"repeated, 2, false", "reversed, 1, true"})
+    void countsQueuedMigrationOnlyWithEffect(String table, int defaultValue, boolean expectedUse) throws SQLException {
+        CLUSTER.executeSql("g2", "CREATE TABLE shop." + table + " (id INT PRIMARY KEY, amount INT DEFAULT 1)");
+        submitPostponed(table, "MODIFY amount INT DEFAULT 2, ADD KEY by_amount (amount)");
+        submitPostponed(table, "ADD note INT, ADD KEY by_note (note)");
+        resetUsage();
+
+        assertThat(submitPostponed(table, "MODIFY note INT")).isEqualTo("queued");
+        assertThat(submitPostponed(table, "ADD note INT")).isEqualTo("queued");
+        assertThat(submitPostponed(table, "MODIFY note INT, MODIFY amount INT DEFAULT " + defaultValue))
+                .isEqualTo("queued");
+
+        assertThat(isUsed("g2-n1")).isEqualTo(expectedUse);
+    }
+
+    /** Returns the state of the new migration. */
+    private static String submitPostponed(String table, String clause) {
+        return CLUSTER.runJsonCommand(
+                        "migration",
+                        "start",
+                        "ALTER TABLE " + table + " " + clause,
+                        "--id=" + UUID.randomUUID(),
+                        "--database=shop",
+                        "--groups=g2",
+                        "--postpone-cut-over")
+                .get("state")
+                .asString();
     }
 
     @Test
