@@ -7,8 +7,12 @@ import io.quorate.cluster.ClusterConfig;
 import io.quorate.cluster.ClusterFile;
 import io.quorate.cluster.Deadline;
 import io.quorate.cluster.MemoryProfile;
+import io.quorate.cluster.admin.Empty;
+import io.quorate.cluster.admin.Endpoint;
 import io.quorate.cluster.admin.GroupView;
+import io.quorate.cluster.admin.NodeApi;
 import io.quorate.cluster.admin.NodeStatus;
+import io.quorate.cluster.admin.RecoveryApi;
 import io.quorate.cluster.admin.check.CheckReport;
 import io.quorate.cluster.admin.check.GroupCheck;
 import io.quorate.cluster.admin.migration.MigrationApi;
@@ -80,6 +84,44 @@ class RollingUpgradeIT {
     @ParameterizedTest
     @MethodSource("listReleaseDirectories")
     void keepsEveryWriteAndRaisesGroupVersionAfterLastNode(String release) throws Throwable {
+        RunningGroup group = startCluster(release);
+        TableModel model = new TableModel(TableShape.ORDERS, TableChange.MAIN_JOB, ROW_COUNT, 1);
+        try (TableWorkload workload = TableWorkload.loadTable(group.getEndpoints(), model, LOAD)) {
+            try (Traffic _ = workload.startTraffic(LOAD)) {
+                upgradeProcesses();
+            }
+
+            assertThat(Correctness.verifyWorkload(workload, true).listSafetyChecks())
+                    .allMatch(Check::passed);
+        }
+    }
+
+    /** The earlier release takes no epochs from the clock, so its recovery has the lower ones. */
+    @ParameterizedTest
+    @MethodSource("listReleaseDirectories")
+    void followsLaterRecoveryByEarlierRelease(String release) throws Exception {
+        startCluster(release);
+        upgradeProcess("g1-n1");
+        List.of("g1-n2", "g1-n3", "g1-n4", "g1-n5")
+                .forEach(id -> cluster.getProcess(id).kill());
+        callNode("g1-n1", RecoveryApi.RECOVER_GROUP);
+        cluster.getProcess("g1-n1").kill();
+        runPreviousRelease("local", "start-node", "--dir=" + cluster.getDirectory(), "g1-n2");
+        callNode("g1-n2", RecoveryApi.RECOVER_GROUP);
+
+        cluster.startProcess("g1-n1", ClusterFixture.TIMEOUT);
+
+        waitUntil("g1-n1 has retired", () -> callNode("g1-n1", NodeApi.STATUS).trust() == NodeStatus.Trust.STALE);
+        assertThat(admin.waitForPrimary()).isEqualTo("g1-n2");
+    }
+
+    private <R> R callNode(String id, Endpoint<Empty, R> endpoint) {
+        return cluster.getClient()
+                .getAdminClient()
+                .call(cluster.getConfig().getNode(id).httpAddress(), endpoint, Empty.INSTANCE, ClusterFixture.TIMEOUT);
+    }
+
+    private RunningGroup startCluster(String release) throws IOException, InterruptedException {
         releaseDirectory = release;
         Path clusterDirectory = Files.createDirectory(directory.resolve("cluster"));
         ClusterConfig config =
@@ -90,15 +132,7 @@ class RollingUpgradeIT {
         cluster = LocalCluster.open(clusterDirectory, LaunchOptions.forTemporaryCluster());
         RunningGroup group = new RunningGroup(config, config.getGroup("g1"), cluster.getClient(), true);
         admin = group.getAdmin();
-        TableModel model = new TableModel(TableShape.ORDERS, TableChange.MAIN_JOB, ROW_COUNT, 1);
-        try (TableWorkload workload = TableWorkload.loadTable(group.getEndpoints(), model, LOAD)) {
-            try (Traffic _ = workload.startTraffic(LOAD)) {
-                upgradeProcesses();
-            }
-
-            assertThat(Correctness.verifyWorkload(workload, true).listSafetyChecks())
-                    .allMatch(Check::passed);
-        }
+        return group;
     }
 
     private void upgradeProcesses() throws Throwable {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BinaryOperator;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -15,16 +16,33 @@ import java.util.stream.Stream;
  * under one group name, and nodes and commands use this ranking to agree on the current one.
  */
 public record ReportedIdentity(List<NodeStatus> statuses) {
+    /** An earlier release counts its recoveries in the epoch range, which therefore stays far below this one. */
+    private static final long MIN_CLOCK_EPOCH_RANGE = 1_000_000;
+
+    /** Starts the cause that an earlier release records for the promotion of a recovery. */
+    private static final String RECOVERY_CAUSE_PREFIX = "recovery from ";
+
+    /** For a caller that reads no events. */
+    static Optional<NodeStatus> findOutrankingPrimary(NodeStatus node, List<NodeStatus> statuses) {
+        return findOutrankingPrimary(node, statuses, _ -> List.of());
+    }
+
     /**
      * Returns a writable primary among {@code statuses} for which {@code node}, one of them, must retire. The ranking depends
      * on clocks, so no group retires for a smaller one.
+     *
+     * @param eventReader is called only for the nodes of a group that an earlier release recovered or restored
      */
-    public static Optional<NodeStatus> findOutrankingPrimary(NodeStatus node, List<NodeStatus> statuses) {
+    public static Optional<NodeStatus> findOutrankingPrimary(
+            NodeStatus node, List<NodeStatus> statuses, Function<NodeStatus, List<GroupEvent>> eventReader) {
         ReportedIdentity own = selectIdentity(node, statuses);
         return streamForeignPrimaries(node, statuses)
                 .filter(primary -> {
                     ReportedIdentity other = selectIdentity(primary, statuses);
-                    return other.countMembers() >= own.countMembers() && other.outranksIdentity(own);
+                    return other.countMembers() >= own.countMembers()
+                            && (other.isRecoveredAfterLastUse(own, eventReader)
+                                    || (other.outranksIdentity(own)
+                                            && !own.isRecoveredAfterLastUse(other, eventReader)));
                 })
                 .findAny();
     }
@@ -67,6 +85,25 @@ public record ReportedIdentity(List<NodeStatus> statuses) {
         return rangeDifference > 0
                 ? !other.continuesAfter(this)
                 : continuesAfter(other) && (rangeDifference < 0 || !other.continuesAfter(this));
+    }
+
+    /**
+     * Returns whether an earlier release recovered this group after the last use of {@code other}, whose epoch range is
+     * from a clock. Only the event history has the time of such a recovery.
+     */
+    private boolean isRecoveredAfterLastUse(
+            ReportedIdentity other, Function<NodeStatus, List<GroupEvent>> eventReader) {
+        long epochRange = getEpochRange();
+        return epochRange > 0
+                && epochRange < MIN_CLOCK_EPOCH_RANGE
+                && other.getEpochRange() >= MIN_CLOCK_EPOCH_RANGE
+                && !listsNodeOf(other)
+                && statuses.stream()
+                        .flatMap(status -> eventReader.apply(status).stream())
+                        .anyMatch(event -> event.epoch() != null
+                                && computeEpochRange(event.epoch()) == epochRange
+                                && event.cause().startsWith(RECOVERY_CAUSE_PREFIX)
+                                && event.time().isAfter(other.getLastUseTime()));
     }
 
     /** Returns whether the operator has abandoned {@code later}, and continued with this recovery or restore. */

@@ -4,8 +4,12 @@ import static io.quorate.cluster.admin.NodeStatus.computeEpochRange;
 
 import io.quorate.cluster.GroupConfig;
 import io.quorate.cluster.PeriodicTask;
+import io.quorate.cluster.admin.AdminClient;
 import io.quorate.cluster.admin.ClusterClient;
+import io.quorate.cluster.admin.Empty;
+import io.quorate.cluster.admin.GroupEvent;
 import io.quorate.cluster.admin.GroupMember;
+import io.quorate.cluster.admin.NodeApi;
 import io.quorate.cluster.admin.NodeStatus;
 import io.quorate.cluster.admin.ReportedIdentity;
 import io.quorate.cluster.security.Credentials;
@@ -27,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SuccessorMonitor {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+    private static final Duration EVENTS_TIMEOUT = Duration.ofSeconds(2);
     private static final long FIRST_CHECK_TIMEOUT_SECONDS = 5;
 
     private final GroupConfig group;
@@ -94,19 +99,36 @@ public final class SuccessorMonitor {
         if (client == null) {
             client = new ClusterClient(credentials);
         }
-        List<NodeStatus> statuses = new ArrayList<>(client.readStatuses(Stream.concat(
+        AdminClient adminClient = client.getAdminClient();
+        List<GroupMember> others = Stream.concat(
                         group.nodes().stream().map(GroupMember::fromConfig),
                         replication.membership().members().stream().map(StatusReader::describeMember))
                 .filter(other -> !other.id().equals(node.config().id()))
-                .toList()));
+                .toList();
+        List<NodeStatus> statuses = new ArrayList<>(client.readStatuses(others));
         NodeStatus ownStatus = statusReader.readStatus();
         statuses.add(ownStatus);
-        NodeStatus primary =
-                ReportedIdentity.findOutrankingPrimary(ownStatus, statuses).orElse(null);
+        NodeStatus primary = ReportedIdentity.findOutrankingPrimary(
+                        ownStatus, statuses, status -> readEvents(adminClient, others, status.id()))
+                .orElse(null);
         if (primary != null) {
             node.replica()
                     .retireFromGroup(replication.groupId(), new NodeId(primary.id()))
                     .join();
         }
+    }
+
+    /** Throws if the node does not answer, which leaves the decision to the next check. */
+    private List<GroupEvent> readEvents(AdminClient adminClient, List<GroupMember> others, String nodeId) {
+        if (nodeId.equals(node.config().id())) {
+            return node.events().get();
+        }
+        return others.stream()
+                .filter(other -> other.id().equals(nodeId))
+                .findFirst()
+                .map(other -> adminClient
+                        .call(other.httpAddress(), NodeApi.EVENTS, Empty.INSTANCE, EVENTS_TIMEOUT)
+                        .events())
+                .orElse(List.of());
     }
 }

@@ -46,6 +46,44 @@ class ReportedIdentityTest {
                 .containsExactly(expectedIds.split(" "));
     }
 
+    /** This release recovered n1 at second 2,000,000. An earlier release recorded a promotion of n2. */
+    @ParameterizedTest(name = "{0}")
+    @CsvSource({
+        "later recovery, 0/2000010, 1/n2, 1, recovery from n2, 2000020, n2",
+        "later recovery and upgrade, 0/2000010, 1/n2/0/0, 1, recovery from n2, 2000020, n2",
+        "earlier recovery, 0/0, 1/n2, 1, recovery from n2, 1999990, n1",
+        "abandoned later recovery, 0/2000030, 1/n2, 1, recovery from n2, 2000020, n1",
+        "later restart, 0/2000010, 1/n2, 1, no primary, 2000020, n1",
+        "event of another epoch range, 0/2000010, 2/n2, 1, recovery from n2, 2000020, n1",
+        "recovery from a member with a wrong clock, 0/0, 1/n2 n1, 1, recovery from n2, 2000020, n1 n2"
+    })
+    void ranksRecoveryOfEarlierReleaseByEventTime(
+            String description,
+            String usage,
+            String otherGroup,
+            long eventEpochRange,
+            String cause,
+            String eventTime,
+            String expectedIds) {
+        List<NodeStatus> statuses = List.of(parsePrimary("2000001/n1/" + usage), parsePrimary(otherGroup));
+        List<GroupEvent> events = List.of(new GroupEvent(
+                parseTime(eventTime),
+                "g1",
+                10,
+                GroupEvent.Type.PROMOTION,
+                "n2",
+                cause,
+                null,
+                eventEpochRange * 1_000_000 + 1));
+
+        assertThat(statuses.stream()
+                        .filter(status -> ReportedIdentity.findOutrankingPrimary(status, statuses, _ -> events)
+                                .isEmpty())
+                        .map(NodeStatus::id))
+                .as(description)
+                .containsExactly(expectedIds.split(" "));
+    }
+
     private static NodeStatus parsePrimary(String group) {
         String[] fields = group.split("/", -1);
         Address address = new Address("host", 1);
