@@ -1,6 +1,6 @@
 # A coordinator could resume the migration of a restored group
 
-**Found by** a model that tested the operator's tools, as a lead from the code. It was reproduced with simulated groups, not on processes.
+**Found by** a model that tested the operator's tools, as a lead from the code. It was reproduced with simulated groups, and with a delayed request to a real node.
 
 **Symptom.** A restore pauses an unfinished migration until the operator decides. A coordinator that was paused across the restore could resume it, so that it might drop the column that was just restored.
 
@@ -9,8 +9,10 @@
 **Fix.** `GroupReconciler` requests the primary's status after it has read the migration and before it sends `RESUME` or `COMPLETE`, as it did before a start or a retry.
 If the group was restored, it sends nothing, and a later round pauses the task.
 
-**Remaining.** Requests carry no restore id. One that was due before the restore can still arrive after it, if the coordinator is paused between that status and the request for the whole restore.
+That left a coordinator that is paused between the status and the request. Each start and control therefore carries its task's restore id, and a primary with another one rejects it.
+The coordinator repeats the round. The log entries are unchanged; an earlier release neither sends nor checks the field.
 
 **Cost.** One more request for each such control.
 
-**Test.** `RolloutServiceTest.keepsRestoredMigrationPausedDespiteOutdatedObservation`, which fails without the fix.
+**Tests.** `keepsRestoredMigrationPausedDespiteOutdatedObservation`, `keepsRestoredMigrationPausedDespiteDelayedResume` and `startsNoMigrationInRestoredGroupDespiteDelayedStart`
+in `RolloutServiceTest`, and `RestoredRolloutIT.rejectsResumeThatWasSentBeforeRestore`. All fail without the fix.

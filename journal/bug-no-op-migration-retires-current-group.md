@@ -6,8 +6,9 @@
 
 **Cause.** Every submission outside a rollout counted as use.
 
-**Fix.** It counts only if its plan changes the definition or the counter.
+**Fix.** It counts only if its plan changes the definition or the counter. A queued migration has no plan yet, so its statement is applied to the definition
+that its predecessors will leave.
 
-**Limit.** The decision is made at submission. A queued migration has no plan yet and counts, as does an unfinished one with an `AUTO_INCREMENT` clause.
+**Limit.** The decision is made at submission. It assumes that the predecessors complete, and an unfinished migration with an `AUTO_INCREMENT` clause counts.
 
-**Test.** `UsageIT.countsMigrationOnlyWithEffect`.
+**Tests.** `countsMigrationOnlyWithEffect` and `countsQueuedMigrationOnlyWithEffect` in `UsageIT`.

@@ -6,7 +6,7 @@ Two models listed these suspicions without running them. A third followed each b
 |---|---|
 | With three nodes over 2 s behind, the majority overrules the copy that `group repair` chose | [Fixed](bug-repair-skips-absent-nodes.md). `GroupRepairIT.copiesNoSnapshotFromUncomparedNodes` runs this case. |
 | A table that is rewritten twice during a check is not compared | [Fixed](bug-check-skips-table-rewritten-twice.md). |
-| Backups time out under continuous migrations | Unchanged. Each rewrite restarts the comparison of its table, which must fit between two cut-overs. With 40,000 rows rewritten twice a second on five nodes, two runs of `group check` exited with 4 at their timeout of 30 s, as the manual says, and one was `consistent` after 21 s. By the code, a check also ends after 100 plans. `backup create`, which needs a check, was not run again. |
+| Backups time out under continuous migrations | [Open](bug-check-never-ends-under-rewrites.md). |
 | Error 1290 follows a successful implicit commit | Fixed [behind a router](bug-committed-transaction-reported-rolled-back.md) and [without one](bug-refusal-after-implicit-commit.md), where it was reproduced. |
 | `group recover` accepts a quarantined node | [Fixed](bug-recover-accepts-quarantined-node.md). |
 | `group recover` is never possible from a left-out survivor whose build has failed or was deleted for disk space | No bug. On five real nodes, a survivor with a deleted build, staged writes and a failed snapshot request refused the recovery. Given space, with and without a restart, it repeated the build alone, and was recovered with every row. A failed build is repeated too (`ShadowBuilder.waitForRetry`); that was only read. |
@@ -60,7 +60,7 @@ All but the first were run on real processes, on a machine with a load of about 
 | With four opened nodes and a damaged fifth, none serves | Reproduced, and [changed](bug-externally-changed-majority-stops-group.md) to `no_majority`. `group repair` from an opened node restored the rows on all five. |
 | Two recoveries rank statuses of different instants, so both might retire | Not seen in 10 simultaneous starts with writers and a silent host: one retired in nine, and neither within 6 s in one. A node reads its own status last, so it needs a write between that read and the retirement, or a restart of the winner during one poll. No data is deleted. Only an agreement of both groups would close the window. |
 | A node is promoted while `SuccessorMonitor` delays its SQL listener | True, and not changed. With a silent non-member and a primary killed during that delay, the starting node was promoted in four of five runs, and writes resumed when its listener opened, after 1.2 to 10.7 s. The monitor adds 1 s for a silent host, and at most 5 s. Without it, a replaced group would serve. |
-| A recovery by 6b45cd6 ranks below an earlier one by 0.2.0 | True, as for a [clock that is behind](bug-former-sole-member-stays-primary.md). Beside two sole members, a new router chose the earlier one, and `status` reported a critical problem. After `node add`, the earlier one retired. 6b45cd6 reports no time of its recovery or use, so both orders give the same statuses. |
+| A recovery by 6b45cd6 ranks below an earlier one by 0.2.0 | [Fixed](bug-earlier-release-recovery-ranks-lower.md). |
 
 ## Open leads from the tests of 354fcc9
 

@@ -142,3 +142,13 @@ A model that did not write them read these.
 | `EvaluationBudgetTest` (b5461c3a) | Accepted, but its **backlog was smaller**. A second case restores the entry with 49 times the rows. Only one in 50 of those is costly, because the test now drains them. |
 | `CutOverDeciderTest` (0ad4fc1a) | The removal is justified, but its replacement was **less strict**: nothing tested the delayed start of a build or its bound of 2 s. `CatchUpDelayTest` now tests both. |
 | `DroppedKeyValuesTest` (4fb72978) | Its changed assertion is stricter. |
+
+## Restore ids and recoveries by earlier releases
+
+Recorded by their author. No assertion changed.
+
+| Class | Change |
+|---|---|
+| `PartialFleetIT` | Passes null for the new `expectedRestoreId`. |
+| `FakeGroups` | Checks that field as a primary does, and has a request listener. |
+| `RollingUpgradeIT` | The cluster's start moved to a method that a new test shares. |
