@@ -8,4 +8,4 @@
 
 **Fix.** The loss of the monitor's connection counts too.
 
-**Test.** That test, but only when the race occurs. No test forces it.
+**Test.** That test's case `ignore_disconnect`, in which a seeded defect hides the node's death from the session's stream.

@@ -12,4 +12,4 @@ The first version withdrew every replica when all disks stalled, so that even ca
 
 **Cost.** A stall of over 4 s rolls back the routed read transactions on that replica. A direct client still waits for the disk.
 
-**Test.** `RouterFailoverIT.repeatsReadOfReplicaWhoseDiskHangs`.
+**Test.** `RouterFailoverIT.repeatsReadOfReplicaWhoseDiskHangs`, and `NodeStatePublisherTest` for a group without a primary.

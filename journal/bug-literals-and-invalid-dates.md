@@ -32,7 +32,7 @@ and `StoredYearUpgradeTest.reloadsComparisonWithZeroDate`.
 
 A model that tested these fixes found two regressions:
 
-- `d IN (30,000 dates, column)` was planned in quadratic time, because `checkDateList` scanned all arguments for each candidate. It now scans only for a whole list. No test bounds the time.
+- `d IN (30,000 dates, column)` was planned in quadratic time, because `checkDateList` scanned all arguments for each candidate. It now scans only for a whole list. `DateListPlanningTest` bounds the time.
 - `y IN (SELECT 0x14)` missed the `YEAR` 2020, as `(SELECT 20)` already did. Both now get error 1235, like `y = 20` (`RareStatementTest.refusesTwoDigitYearInSubquery`).
 
 **Open.** `y = (@v := 1)` misses 2001, because `Comparison` checks only constants for two-digit years, and an assignment is none. No fix was attempted.

@@ -18,3 +18,6 @@ at its first comparison. A new node serves the unopened voter's copy, right or w
 
 **Tests.** `letsNoSingleUnopenedVoterWinOrLose` and `overrulesNoDisputedNode` in `RangeVerdictTest`. `ExternalChangeIT.keepsUnchangedMinorityInServiceUntilRepair`
 replaces `repairsAChangedMajority`, which required two voters to overwrite three: the digests of this bug.
+
+**Open.** The damaged voter serves until `group repair`. `RangeVerdictTest.reportsDamagedVoterIfEveryOtherWasOpened` is the expected failure.
+Its digests equal those of four changed voters beside an intact one, so a fix needs evidence of whether the tool wrote.

@@ -152,3 +152,16 @@ Recorded by their author. No assertion changed.
 | `PartialFleetIT` | Passes null for the new `expectedRestoreId`. |
 | `FakeGroups` | Checks that field as a primary does, and has a request listener. |
 | `RollingUpgradeIT` | The cluster's start moved to a method that a new test shares. |
+
+## Changes from b1ae26fc to e8da9016
+
+A model that did not write them read these.
+
+| Class | Result |
+|---|---|
+| `ExternalChangeIT` (15399b22) | The old test was right for its scenario; [a fix](bug-snapshot-settles-no-majority.md) gave up that automatic repair. The new one is as strict on rows, and also requires the refusals. |
+| `ImportFailureIT` (b1ae26fc) | Stricter: it requires the monitor's own message again. |
+| `NodeStorageTest` (e7e7a68c, e8da9016) | **Weaker,** with the fix that was undone; the expected failure asserted the right value. dd014891 requires the refusal and unchanged files again, but not for an exchanged `log/` or beside a damage marker. |
+| 3bb7cf86 | It changed no test and added none. `BigintComparisonTest.roundsColumnForListThatIsNotConstant` now fails without it. |
+
+The tests of 95af7e5e and fa9e995a fail without their fixes.

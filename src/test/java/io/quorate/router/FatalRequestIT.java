@@ -36,6 +36,17 @@ class FatalRequestIT {
                             "io.quorate.sql.session.SessionEffects", "public void sleep(Duration duration) {", """
                             public void sleep(Duration duration) {
                                 if (duration.toSeconds() == 999) { Runtime.getRuntime().halt(1); }
+                            """),
+                    // The stream of such a request misses its node's death, so the router's monitor notices it first.
+                    new SeededDefect("io.quorate.router.NodeStream", "void sendMessage(RelayMessage message) {", """
+                            void sendMessage(RelayMessage message) {
+                                if (message instanceof RelayMessage.Request request
+                                        && new String(request.command().payload()).contains("ignore_disconnect")) {
+                                    channel.pipeline().addFirst(new io.netty.channel.ChannelInboundHandlerAdapter() {
+                                        public void channelInactive(ChannelHandlerContext context) {}
+                                        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {}
+                                    });
+                                }
                             """));
 
     private final RouterClient router = new RouterClient(CLUSTER);
@@ -49,7 +60,12 @@ class FatalRequestIT {
     }
 
     @ParameterizedTest
-    @CsvSource({"SELECT 1 AS fatal, true", "SELECT 1 AS fatal, false", "SELECT SLEEP(0.1) + SLEEP(999), true"})
+    @CsvSource({
+        "SELECT 1 AS fatal, true",
+        "SELECT 1 AS fatal, false",
+        "SELECT SLEEP(0.1) + SLEEP(999), true",
+        "SELECT 'ignore_disconnect' AS fatal, false"
+    })
     void leavesTheGroupItsMajority(String statement, boolean writable) throws SQLException {
         try (Connection connection = writable ? router.connectForWrites() : router.connectForReads()) {
             assertSqlError(1317, () -> executeSql(connection, statement));

@@ -33,6 +33,12 @@ class BigintComparisonTest extends EngineTestBase {
     }
 
     @Test
+    void roundsColumnForListThatIsNotConstant() {
+        assertThat(first.execute("SELECT SUM(id) FROM large WHERE n IN (1.5e18, id)"))
+                .isEqualTo("3");
+    }
+
+    @Test
     void roundsNoColumnForConstantSubquery() {
         String sum = first.execute("SELECT SUM(id) FROM large WHERE n IN (SELECT 1.5e18)");
 
