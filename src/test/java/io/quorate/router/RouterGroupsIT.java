@@ -106,7 +106,12 @@ class RouterGroupsIT {
     @Test
     void refusesOnlyGroupWithoutMajorityAndResumesOnSameConnection() throws Exception {
         router.resetDatabase();
-        try (Connection connection = router.connectForWrites()) {
+        try (Connection connection = router.connectForWrites();
+                Connection inTransaction = router.connectForWrites();
+                Connection withoutAutocommit = router.connectForWrites()) {
+            inTransaction.setAutoCommit(false);
+            assertThat(queryLong(inTransaction, READ_COUNTER)).isZero();
+            withoutAutocommit.setAutoCommit(false);
             String primary = CLUSTER.waitForPrimary(GROUP);
             Stream.concat(CLUSTER.listReplicas(GROUP).stream().limit(2), Stream.of(primary))
                     .forEach(id -> CLUSTER.getProcess(id).kill());
@@ -115,6 +120,8 @@ class RouterGroupsIT {
             }
             assertSqlError(1290, router::connectForWrites).hasMessageContaining("no majority, reachable=2/5");
             assertSqlError(1290, () -> executeSql(connection, "UPDATE counters SET value = value + 10"));
+            assertSqlError(1290, () -> executeSql(inTransaction, "rollback"));
+            assertSqlError(1290, () -> executeSql(withoutAutocommit, "/* pool */ SET autocommit=1"));
 
             CLUSTER.startProcess(primary);
             ClusterFixture.waitUntil("the router accepts writes", () -> {
@@ -127,6 +134,8 @@ class RouterGroupsIT {
                 }
             });
             assertThat(queryLong(connection, READ_COUNTER)).isEqualTo(1);
+            assertThat(inTransaction.isValid(10)).isFalse();
+            assertThat(withoutAutocommit.isValid(10)).isFalse();
         }
     }
 }
