@@ -2,6 +2,7 @@ package io.quorate.sql.session;
 
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
+import io.quorate.sql.syntax.Statement;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,8 +31,9 @@ final class LostTransaction {
             return null;
         }
         TransactionRole role = TransactionRole.classifyStatement(execution);
-        pending = role == TransactionRole.NONE;
-        if (role == TransactionRole.ROLLS_BACK || (pending && reported)) {
+        // Frameworks take a failed SAVEPOINT for a failure of the nested block, and continue the outer transaction.
+        pending = role == TransactionRole.NONE || execution.getStatement() instanceof Statement.Savepoint;
+        if (role == TransactionRole.ROLLS_BACK || (role == TransactionRole.NONE && reported)) {
             return null;
         }
         reported = true;

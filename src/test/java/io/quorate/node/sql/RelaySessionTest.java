@@ -359,7 +359,6 @@ class RelaySessionTest {
                 "SELECT n FROM t",
                 "COMMIT",
                 "BEGIN",
-                "SAVEPOINT s",
                 "SET AUTOCOMMIT = 1",
                 "LOCK TABLES t WRITE",
                 "DROP TABLE t"
@@ -382,6 +381,18 @@ class RelaySessionTest {
 
         assertCounterEquals(0);
         assertThat(findErrorCode(connection, statement)).isNull();
+    }
+
+    @Test
+    void keepsLostTransactionPendingAfterFailedSavepoint() throws InterruptedException {
+        StreamClient connection = attachAfterLostTransaction();
+
+        for (String statement : List.of("SELECT DATABASE()", "SAVEPOINT s", "SAVEPOINT s", "UPDATE t SET n = n + 1")) {
+            assertThat(findErrorCode(connection, statement)).as(statement).isEqualTo(ErrorCode.DEADLOCK);
+        }
+
+        assertCounterEquals(0);
+        assertThat(findErrorCode(connection, "SAVEPOINT s")).isNull();
     }
 
     @ParameterizedTest
