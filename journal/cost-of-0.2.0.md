@@ -29,6 +29,9 @@ The write gaps were 101, 136 and 91 ms, against 94, 118 and 90. All six were cor
 - Writers of a table are slowed while a build has costly expressions or a new unique key, and a numbering aborts transactions that block it for 30 s.
 - During the first pass of `group repair`, replicas serve no reads and there is no automatic failover.
 - A cut-over gives its whole grace period to a node that is catching up.
+- A router partition of over 10 s rolls back its transactions, and a refused `ROLLBACK`, `SET` or `USE` closes its connection.
+- Three voters that a tool has changed need `group repair`, and a node with another node's volume does not start.
+- During a build, costly large transactions are answered later. An import verifies again after its source fails over.
 - Dropping the last key of a table can take several times as long.
 
 The [changelog](../CHANGELOG.md) lists each new refusal, and each bug's file its own cost.
