@@ -1,6 +1,7 @@
 package io.quorate.node.replica;
 
 import io.netty.channel.EventLoop;
+import java.util.OptionalLong;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledFuture;
@@ -29,7 +30,9 @@ final class ReplicationExecutor implements InputExecutor {
     private boolean pollQueued = true;
 
     private @Nullable ScheduledFuture<?> timer;
-    private long timerDeadlineNanos;
+    /** When the timer is due, or when it fired if it has not been set again. Empty until the first poll has ended. */
+    private OptionalLong deadlineNanos = OptionalLong.empty();
+
     private long lastStallNanos = System.nanoTime() - RECENT_STALL_NANOS;
     private long lastStallMillis;
     private volatile boolean stopped;
@@ -91,14 +94,14 @@ final class ReplicationExecutor implements InputExecutor {
 
     /** Returns the length of the current stall or of the last one within 10 s, or 0. Must be called on the replication thread. */
     long getRecentStallMillis() {
-        long currentMillis = timer == null ? 0 : getTimerDelayMillis();
+        long currentMillis = getOverdueMillis(System.nanoTime());
         return Math.max(
                 currentMillis > MIN_STALL_MILLIS ? currentMillis : 0,
                 System.nanoTime() - lastStallNanos < REPORTED_STALL_NANOS ? lastStallMillis : 0);
     }
 
-    private long getTimerDelayMillis() {
-        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - timerDeadlineNanos);
+    private long getOverdueMillis(long nowNanos) {
+        return TimeUnit.NANOSECONDS.toMillis(nowNanos - deadlineNanos.orElse(nowNanos));
     }
 
     private void runPoll() {
@@ -110,13 +113,21 @@ final class ReplicationExecutor implements InputExecutor {
             timer = null;
         }
         if (timer == null) {
-            timerDeadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(delayMillis);
+            advanceDeadline(delayMillis);
             timer = eventLoop.schedule(() -> runInput(this::handleTimer), delayMillis, TimeUnit.MILLISECONDS);
         }
     }
 
     private void handleTimer() {
-        long stallMillis = getTimerDelayMillis();
+        advanceDeadline(0);
+        timer = null;
+    }
+
+    /** Records an overdue deadline as a stall. One clock reading ends it and starts the next, so no stall is missed. */
+    private void advanceDeadline(int delayMillis) {
+        long nowNanos = System.nanoTime();
+        long stallMillis = getOverdueMillis(nowNanos);
+        deadlineNanos = OptionalLong.of(nowNanos + TimeUnit.MILLISECONDS.toNanos(delayMillis));
         if (stallMillis > MIN_STALL_MILLIS) {
             lastStallMillis = stallMillis;
             lastStallNanos = System.nanoTime();
@@ -126,7 +137,6 @@ final class ReplicationExecutor implements InputExecutor {
                     "the replication thread was stalled for {} ms: a garbage collection, or an overloaded or paused host",
                     stallMillis);
         }
-        timer = null;
     }
 
     private void runGuarded(Runnable action) {
