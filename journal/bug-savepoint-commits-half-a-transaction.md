@@ -1,15 +1,24 @@
-# A failover before SAVEPOINT committed half a transaction
+# A failover or cut-over at a nested block committed half a transaction
 
 **Found by** a model that tested the clients. 6b45cd6 has it too.
 
 **Symptom.** Django and SQLAlchemy code that caught database errors around a nested block committed a credit without its debit.
 
-**Cause.** `SAVEPOINT` got the only error 1213, and the frameworks continued the outer transaction.
+**Cause.** The only error 1213 went to a statement of the nested block, and the framework continued the outer transaction. Both do so if `SAVEPOINT` fails.
+SQLAlchemy also does after a later statement of the block, although its `ROLLBACK TO SAVEPOINT` gets 1305.
 
-**Fix.** `SAVEPOINT` fails and leaves the loss pending.
+| Event inside SQLAlchemy 2.1's `begin_nested()` | MySQL 8.4 | Quorate before | Quorate now |
+|---|---|---|---|
+| `ALTER TABLE ... FORCE` | Waits; both rows commit | Only the credit commits | Error 1213; no row |
+| `KILL` in MySQL, a killed primary in Quorate | An error; no row | Only the credit commits | Error 1213; no row |
+| Deadlock | Only the credit commits | As MySQL | As MySQL |
 
-**Cost.** A retry that begins with `SAVEPOINT` fails until the client sends `ROLLBACK` or another statement of the transaction.
+**Fix.** A failed `SAVEPOINT` leaves the loss pending. A `ROLLBACK TO SAVEPOINT` that follows the 1213 of a failover or schema change makes it pending again, because it shows
+that the client considers the transaction open. `ROLLBACK`, `BEGIN` and `SET autocommit` then succeed and discard it. A retry that sends no `ROLLBACK TO SAVEPOINT` is unaffected.
+So is a block that no table access precedes, except after a failover, since the new primary does not know the savepoints.
 
-**Open.** SQLAlchemy also continued after a cut-over aborted the transaction inside the nested block. A deadlock in MySQL probably does the same; that was not run.
+**Cost.** After a failed `SAVEPOINT` or `ROLLBACK TO SAVEPOINT`, a retry without `ROLLBACK` can get 1213 once more. If it begins with `SAVEPOINT`, it fails until the client sends `ROLLBACK`
+or another statement of the transaction.
 
-**Test.** `RelaySessionTest.keepsLostTransactionPendingAfterFailedSavepoint`. It replaces a case that required the second `SAVEPOINT` to succeed; no second model has reviewed that.
+**Tests.** `NestedTransactionAbortTest`, whose `refusesRemainder` cases failed without the fix, and `RelaySessionTest.keepsLostTransactionPendingAfterFailedSavepoint`.
+The latter replaces a case that required the second `SAVEPOINT` to succeed; no second model has reviewed that.

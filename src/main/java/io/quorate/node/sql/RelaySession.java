@@ -177,11 +177,6 @@ final class RelaySession implements ResponseTarget {
     }
 
     @Override
-    public boolean hasLostTransaction() {
-        return session.hasLostTransaction();
-    }
-
-    @Override
     public ChannelFuture sendPart(byte[] bytes, boolean startsPacket) {
         return connection.sendPackets(RelayCodec.encodeMessage(new RelayMessage.ResponsePart(bytes)));
     }

@@ -18,11 +18,6 @@ interface ResponseTarget {
             int nextStatementOffset,
             @Nullable SqlException error) {}
 
-    /** Returns whether the client has yet to learn that its transaction ended with an earlier attachment. */
-    default boolean hasLostTransaction() {
-        return false;
-    }
-
     /** Sends leading bytes of a large response, which start inside a packet unless {@code startsPacket}. Thread-safe. */
     ChannelFuture sendPart(byte[] bytes, boolean startsPacket);
 

@@ -168,7 +168,7 @@ final class ResponseWriter {
 
     private Responses.Status getStatus() {
         // Some drivers send no COMMIT, and report success, if the last status showed no transaction.
-        boolean inTransaction = session.isInTransaction() || target.hasLostTransaction();
+        boolean inTransaction = session.isInTransaction() || session.hasLostTransaction();
         int flags = (inTransaction ? ServerStatus.IN_TRANSACTION : 0)
                 | (session.isAutocommit() ? ServerStatus.AUTOCOMMIT : 0)
                 | (session.isNoBackslashEscapes() ? ServerStatus.NO_BACKSLASH_ESCAPES : 0)

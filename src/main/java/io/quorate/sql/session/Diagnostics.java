@@ -64,6 +64,11 @@ final class Diagnostics {
         return count;
     }
 
+    boolean hasError(ErrorCode code) {
+        return conditions.stream()
+                .anyMatch(condition -> condition.level() == Level.ERROR && condition.errorNumber() == code.getNumber());
+    }
+
     int estimateBytes() {
         int bytes = 0;
         for (Condition condition : conditions) {

@@ -45,6 +45,7 @@ final class SessionTransactions {
     private final TransactionManager manager;
     private final TransactionDrain drain;
     private final SessionState state;
+    private final LostTransaction lostTransaction;
     private final BooleanSupplier isReplicaSession;
     private final Runnable writeListener;
     private final Executor eventLoop;
@@ -65,7 +66,8 @@ final class SessionTransactions {
     private @Nullable Boolean nextReadOnly;
 
     SessionTransactions(
-            EngineServices services, SessionState state, SessionOptions options, BooleanSupplier isReplicaSession) {
+            EngineServices services, SessionState state, SessionOptions options, LostTransaction lostTransaction, BooleanSupplier isReplicaSession) {
+        this.lostTransaction = lostTransaction;
         this.isReplicaSession = isReplicaSession;
         lockOwner = new LockOwner(options.connectionId());
         workers = services.workers;
@@ -277,6 +279,12 @@ final class SessionTransactions {
                 || (error != null
                         && (error.getCode() == ErrorCode.DEADLOCK
                                 || (error.getCode() == ErrorCode.WRITE_REFUSED && transaction.hasLostEpoch())))) {
+            // MySQL rolls back only for a deadlock, after which it lets a client continue with a new transaction.
+            if (error != null
+                    && !Transaction.isDeadlock(error)
+                    && savepoints.stream().anyMatch(savepoint -> !savepoint.precedesFirstTable())) {
+                lostTransaction.setAborted(true);
+            }
             rollback(lastAttempt);
         } else {
             transaction.endStatement();

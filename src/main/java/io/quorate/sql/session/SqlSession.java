@@ -69,7 +69,7 @@ final class SqlSession implements Session {
         this.state = new SessionState(services.memoryPool);
         diagnosticsMemory = new MemoryAccount(
                 services.memoryPool, Long.MAX_VALUE, ErrorCode.OUT_OF_RESOURCES, "Cannot keep the warnings");
-        this.transactions = new SessionTransactions(services, state, options, this::isReplicaSession);
+        this.transactions = new SessionTransactions(services, state, options, lostTransaction, this::isReplicaSession);
     }
 
     @Override
@@ -409,6 +409,7 @@ final class SqlSession implements Session {
     @Override
     public void importStatementState(byte[] encoded) {
         StatementStateCodec.decodeState(encoded, this);
+        lostTransaction.setAborted(diagnostics.hasError(ErrorCode.DEADLOCK));
     }
 
     private boolean carriesStatementState() {
@@ -496,6 +497,7 @@ final class SqlSession implements Session {
     public void reset() {
         releaseResources();
         lostTransaction.setPending(false);
+        lostTransaction.setAborted(false);
         state.setSettings(initialSettings);
 
         previousRowCount = 0;

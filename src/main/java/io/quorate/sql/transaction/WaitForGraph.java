@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The waits of all sessions for row, range and table locks, with deadlock detection. Thread-safe. */
 final class WaitForGraph {
+    static final String DEADLOCK_MESSAGE = "Deadlock found when trying to get lock; try restarting transaction";
+
     private static final int MAX_DESCRIBED_BLOCKER_COUNT = 8;
 
     /**
@@ -87,8 +89,7 @@ final class WaitForGraph {
 
     private synchronized void addWait(Wait wait) {
         if (closesCycle(wait)) {
-            throw new SqlException(
-                    ErrorCode.DEADLOCK, "Deadlock found when trying to get lock; try restarting transaction");
+            throw new SqlException(ErrorCode.DEADLOCK, DEADLOCK_MESSAGE);
         }
         waits.put(wait.waiter(), wait);
     }
