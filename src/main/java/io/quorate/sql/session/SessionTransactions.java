@@ -66,7 +66,11 @@ final class SessionTransactions {
     private @Nullable Boolean nextReadOnly;
 
     SessionTransactions(
-            EngineServices services, SessionState state, SessionOptions options, LostTransaction lostTransaction, BooleanSupplier isReplicaSession) {
+            EngineServices services,
+            SessionState state,
+            SessionOptions options,
+            LostTransaction lostTransaction,
+            BooleanSupplier isReplicaSession) {
         this.lostTransaction = lostTransaction;
         this.isReplicaSession = isReplicaSession;
         lockOwner = new LockOwner(options.connectionId());
