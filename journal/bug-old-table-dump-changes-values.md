@@ -1,31 +1,28 @@
 # A dump of an old table loaded with other values, or not at all (partly open)
 
-A model that tested 622b91dc found this regression with `mysqldump` of tables of 6b45cd6. A loaded expression has [version 3](bug-year-is-signed.md), and `SHOW CREATE TABLE` preserved only the signedness of `YEAR()`.
+A model that tested 622b91dc found this regression with `mysqldump` of tables of 6b45cd6, and one that tested [the fixes of literals](bug-literals-and-invalid-dates.md) found more cases.
 
-| Old expression | Loaded | Fix in `PortableExpression` |
-|---|---|---|
-| `CHECK (d > '19700101\r')` | Error 1292 | A string that is compared with a temporal column or cast is printed without surrounding white space. |
-| `ABS(0x20000000000001) + n` | A rounded `DOUBLE` | The literal is cast to `UNSIGNED`, also in a negation and in the rounding functions. |
-| `CHECK (t < TIME'839:00:00')` | Error 1525 | A comparison of `TIME` columns, casts and literals with one out of range is printed as one of decimal numbers. |
-| `DATE(v)` with `v = '20200102\r'` | NULL for 2020-01-02; `v` is intact | None |
+| Old expression | Loaded |
+|---|---|
+| `DATE(v)` with `v = '20200102\r'` | NULL for 2020-01-02; `v` is intact |
+| `FIND_IN_SET(l, 'e')` of the `latin1` value 'é' | 1 for 0 |
+| `ABS(0x20000000000001) + n` | A rounded `DOUBLE` |
+| `d > '19700101\r'`, `d IN ('2020-02-30', ...)` | Error 1292 |
+| `TIME'839:00:00'` | Error 1525 |
 
-**Open.** In the last row the difference is in the data: earlier releases skipped white space that MySQL rejects in a date, time or integer. The upgraded table keeps its values, but a reloaded one computes MySQL's.
-A string constant or a `TIME` literal out of range is not rewritten outside a comparison either. No fix was implemented; three were considered:
+**Cause.** A loaded expression had [version 3](bug-year-is-signed.md), because `SHOW CREATE TABLE` did not print the version.
 
-- Printing `trim(v)` removes one string, not any mix of white space, and would change the definition of every old table that converts text.
-- A comment with the version would be new syntax in those definitions, which MySQL ignores. This is the one fix that is left to try. The parser would pass the version to `ExpressionVersions`.
-  It would not help a dump that an earlier release made, and equal tables of two groups would print differently, as for the common `n INT AS (doc->>'$.n')`.
-- Undoing [MySQL's rules](bug-control-characters-in-values.md) would restore a worse bug: other values than MySQL's in every new or imported table and in every statement.
+**First attempt.** `PortableExpression` rewrites constants. That cannot help where the difference is in the data, and misses constants beside computed operands. It remains for loading into MySQL.
 
-Remove the white space from the source column before the dump.
+**Fix.** `SHOW CREATE TABLE` ends each old expression with `/*!999999 QUORATE_EXPRESSION_V2 */`, and `CREATE TABLE` then parses and stores it with version 2.
+The comment is versioned because clients can strip ordinary ones. `ALTER TABLE` ignores it, because a node of an earlier release may parse that statement from the log. No format changes.
 
-**Tests.** `StoredYearUpgradeTest.printsConstantsWithTheirOldMeaning`. `reloadsDateThatWasGeneratedFromTextWithWhiteSpace` is the expected failure.
+**Cost.** An old table and an equal new one print differently.
 
-**Later cases.** A model that tested [the fixes of literals](bug-literals-and-invalid-dates.md) found that an old `CHECK` with `d IN ('2020-02-30', ...)` got error 1292 on reload.
-Such a date is now printed as the zero date, which matches no row; the old table gave error 1235 for a row that needed it (`reloadsListWithInvalidDates`).
+**Check.** A second model made 24 tables with 6b45cd6 and reloaded their dump during and after a rolling upgrade; every value matched. MySQL 8.4 loaded the dump as it does without the comments:
+with its own values for `DATE(v)` and `FIND_IN_SET`, and with errors for `HOUR(TIME'839:00:00')` and a date with white space beside a computed operand.
 
-These stay open, and need the version comment:
+**Open.** A dump that 6b45cd6 itself made has no comment, so every case above remains for it, and a negative `YEAR(d) - 2000` gets 1690. Its statements equal those of a dump of MySQL,
+which need [MySQL's rules](bug-control-characters-in-values.md). Take the dump again after the upgrade, or add the comment before each expression's closing parenthesis.
 
-- Constants are rewritten only beside a column or cast, so `d + INTERVAL 0 DAY IN ('20200103\r', ...)` gets 1292, as does an invalid date in a dump that the earlier release made.
-- `FIND_IN_SET(l, 'e')` of the `latin1` value 'é' changes from 0 to MySQL's 1 (`reloadsPositionThatWasGeneratedFromLatin1Text`).
-- A `TIME` literal out of range gets 1525 unless it is compared with `TIME` operands alone (`reloadsTimeOutOfRangeOutsideComparison`).
+**Tests.** The `reloads` tests of `StoredYearUpgradeTest`. `reloadsDumpOfEarlierRelease` has one expected failure for each open case, and shows that the comment repairs it.

@@ -18,5 +18,5 @@ Not tried:
 - A damaged log segment on a running primary that a returning replica needs.
 - Spring's nested transactions and Active Record; 27 unexamined differences in status flags.
 
-A version comment in `SHOW CREATE TABLE` kept the values of [an old table's dump](bug-old-table-dump-changes-values.md) in a trial, and more length rules narrowed
-[the charge of generated columns](bug-generated-column-charge-is-inexact.md). Neither was reviewed, and neither is included.
+A second model reviewed the version comment that keeps the values of [an old table's dump](bug-old-table-dump-changes-values.md), and the length rules for
+[the charge of generated columns](bug-generated-column-charge-is-inexact.md). The comment is included, as are the rules for `HEX`, `TO_BASE64` and `CONCAT_WS`.

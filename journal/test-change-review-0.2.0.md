@@ -165,3 +165,12 @@ A model that did not write them read these.
 | 3bb7cf86 | It changed no test and added none. `BigintComparisonTest.roundsColumnForListThatIsNotConstant` now fails without it. |
 
 The tests of 95af7e5e and fa9e995a fail without their fixes.
+
+## Changed with the version comment and the length rules
+
+A second model read the first and wrote the second.
+
+| Class | Change |
+|---|---|
+| `StoredYearUpgradeTest` | Three expected failures are plain assertions. `printsDefinitionThatAcceptsTheRowsOfAnOldTable` expects the version comment after `year(d)`. |
+| `WriteSizeEstimatorTest` | The expected failure with `HEX` is a plain assertion with a tighter bound. One with `REPLACE` replaces it. |

@@ -17,6 +17,8 @@ import java.time.ZoneOffset;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A stored expression of an earlier release keeps its meaning, so that an upgrade rejects no write. */
 class StoredYearUpgradeTest extends EngineTestBase {
@@ -68,11 +70,11 @@ class StoredYearUpgradeTest extends EngineTestBase {
         first.executeAll(
                 "CREATE TABLE u (d DATE, y INT AS (YEAR(d)), n INT AS (YEAR(d) - 2000), CHECK (YEAR(d) - 2000 < 50))");
         engine.raiseGroupVersion();
-        String definition = first.execute("SHOW CREATE TABLE u").substring("u|".length());
+        String definition = readDefinition();
         first.executeAll("DROP TABLE u", definition, "INSERT INTO u (d) VALUES ('1970-01-01')");
 
         assertThat(first.execute("SELECT n FROM u")).isEqualTo("-30");
-        assertThat(definition).contains("AS (year(`d`))");
+        assertThat(definition).contains("AS (year(`d`) /*!999999 QUORATE_EXPRESSION_V2 */)");
     }
 
     @Test
@@ -148,8 +150,7 @@ class StoredYearUpgradeTest extends EngineTestBase {
         first.executeAll("SET sql_mode = 'NO_AUTO_VALUE_ON_ZERO'", "INSERT INTO u (s) VALUES ('20200102\\r')");
         String reply = first.execute("SELECT d FROM u");
 
-        ExpectedFailure.assertStillFails(
-                "bug-old-table-dump-changes-values", () -> assertThat(reply).isEqualTo("2020-01-02"));
+        assertThat(reply).isEqualTo("2020-01-02");
     }
 
     @Test
@@ -167,8 +168,7 @@ class StoredYearUpgradeTest extends EngineTestBase {
         first.executeAll("INSERT INTO u (s) VALUES ('é')");
         String reply = first.execute("SELECT n FROM u");
 
-        ExpectedFailure.assertStillFails(
-                "bug-old-table-dump-changes-values", () -> assertThat(reply).isEqualTo("0"));
+        assertThat(reply).isEqualTo("0");
     }
 
     @Test
@@ -176,18 +176,75 @@ class StoredYearUpgradeTest extends EngineTestBase {
         StoredExpression expression = new StoredExpression("hour(TIME'839:00:00')", List.of());
         engine.raiseGroupVersion();
         first.executeAll("CREATE TABLE v (id INT, n INT AS (hour(TIME'838:00:00')))");
-        String reply = first.execute(
-                "CREATE TABLE u (id INT, n INT AS (" + PortableExpression.formatText(expression, List.of()) + "))");
+        String reply = first.execute("CREATE TABLE u (id INT, n INT AS ("
+                + PortableExpression.formatVersionedText(expression, List.of()) + "))");
+
+        assertThat(reply).isEqualTo("ok 0");
+    }
+
+    @Test
+    void reloadsListBesideComputedDate() {
+        reloadAfterUpgrade("d DATE, CHECK (d + INTERVAL 0 DAY IN ('20200103\\r', '2020-01-04'))");
+
+        assertThat(first.execute("INSERT INTO u VALUES ('2020-01-03')")).isEqualTo("ok 1");
+        assertThat(first.execute("INSERT INTO u VALUES ('2020-01-05')")).isEqualTo("error 3819");
+    }
+
+    @Test
+    void reloadsEachExpressionWithItsOwnVersion() {
+        first.executeAll("CREATE TABLE u (d DATE, a INT AS (YEAR(d) - 2000), CHECK (YEAR(d) > 1))");
+        engine.raiseGroupVersion();
+        String mixedDefinition =
+                readDefinition().replace("\n)", ", b INT AS (YEAR(d) - 1960), CONSTRAINT c CHECK (YEAR(d) > 2))");
+        first.executeAll("DROP TABLE u", mixedDefinition);
+        String definition = readDefinition();
+        first.executeAll("DROP TABLE u", definition);
+
+        assertThat(readDefinition())
+                .isEqualTo(definition)
+                .contains("> 1) /*!999999 QUORATE_EXPRESSION_V2 */)", "- 2000) /*!999999", "> 2))", "- 1960))");
+        assertThat(first.execute("INSERT INTO u (d) VALUES ('1970-01-01')")).isEqualTo("ok 1");
+        assertThat(first.execute("INSERT INTO u (d) VALUES ('1950-01-01')")).isEqualTo("error 1690");
+    }
+
+    /** An earlier release prints no version comment. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            s VARCHAR(20), g DATE AS (DATE(s)) STORED                      | '20200102\\r' | 2020-01-02
+            s CHAR(3) CHARSET latin1, g INT AS (FIND_IN_SET(s, 'e')) STORED | 'é'          | 0
+            s TIME, g INT AS (s < TIME'839:00:00')                         | '01:00:00'    | 1
+            s DATE, g INT AS (s IS NULL OR s IN ('2020-02-30', '2020-01-02')) | NULL       | 1
+            s DATE, g INT AS (s IN ('20200103\\r', '2020-01-04'))          | '2020-01-03'  | 1
+            s DATE, g INT AS (YEAR(s) - 2000)                              | '1970-01-01'  | -30
+            s INT, g BIGINT AS (ABS(0x20000000000001) + s)                 | 0             | 9007199254740993
+            """)
+    void reloadsDumpOfEarlierRelease(String elements, String operand, String expected) {
+        String create = "CREATE TABLE u (" + elements + ")";
+        String insert = "INSERT INTO u (s) VALUES (" + operand + ")";
+        engine.raiseGroupVersion();
+        first.executeAll("SET sql_mode = 'NO_AUTO_VALUE_ON_ZERO'");
+        List<String> replies = List.of(first.execute(create), first.execute(insert), first.execute("SELECT g FROM u"));
 
         ExpectedFailure.assertStillFails(
-                "bug-old-table-dump-changes-values", () -> assertThat(reply).isEqualTo("ok 0"));
+                "bug-old-table-dump-changes-values",
+                () -> assertThat(replies).containsExactly("ok 0", "ok 1", expected));
+
+        first.executeAll(
+                "DROP TABLE IF EXISTS u",
+                create.replaceFirst("\\)( STORED)?\\)$", " /*!999999 QUORATE_EXPRESSION_V2 */$0"),
+                insert);
+        assertThat(first.execute("SELECT g FROM u")).isEqualTo(expected);
+    }
+
+    private String readDefinition() {
+        return first.execute("SHOW CREATE TABLE u").substring("u|".length());
     }
 
     /** Creates table u at group version 2, and again from its printed definition at the latest version. */
     private void reloadAfterUpgrade(String elements) {
         first.executeAll("CREATE TABLE u (" + elements + ")");
         engine.raiseGroupVersion();
-        String definition = first.execute("SHOW CREATE TABLE u").substring("u|".length());
+        String definition = readDefinition();
         first.executeAll("DROP TABLE u", definition);
     }
 }

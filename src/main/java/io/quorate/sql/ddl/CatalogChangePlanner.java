@@ -114,7 +114,8 @@ final class CatalogChangePlanner {
             TableDefinition table = create.buildDefinition(
                     catalog.getDatabase(create.table().database()).collation(), context.getTimeZone());
             groupVersion.checkTable(table);
-            return ExpressionVersions.assignVersion(table, null, groupVersion.getExpressionVersion());
+            return ExpressionVersions.assignVersion(
+                    table, create.retainVersion2Expressions(table), groupVersion.getExpressionVersion());
         } catch (SqlException e) {
             throw !context.isStrictMode() && STRICT_MODE_ERRORS.contains(e.getCode())
                     ? SqlException.unsupported("a definition that is invalid in strict mode: " + e.getMessage())

@@ -1,8 +1,7 @@
 package io.quorate.sql.ddl;
 
-import io.quorate.sql.parse.StatementParser;
+import io.quorate.sql.parse.ExpressionDeclaration;
 import io.quorate.sql.parse.TokenCursor;
-import io.quorate.sql.syntax.Node;
 import org.jspecify.annotations.Nullable;
 
 /** Parses CHECK constraints. */
@@ -11,9 +10,9 @@ final class CheckParser {
 
     /** Reads what follows the keyword CHECK; {@code columnName} is null unless that is an attribute of a column. */
     static TableClause.AddCheck readCheck(TokenCursor cursor, @Nullable String name, @Nullable String columnName) {
-        Node condition = cursor.readParenthesized(() -> StatementParser.readExpression(cursor));
+        ExpressionDeclaration condition = ExpressionDeclaration.readParenthesized(cursor);
         boolean enforced = cursor.acceptKeywords("ENFORCED") || !cursor.acceptKeywords("NOT", "ENFORCED");
-        return new TableClause.AddCheck(name, condition, enforced, columnName);
+        return new TableClause.AddCheck(name, condition.syntax(), condition.isVersion2(), enforced, columnName);
     }
 
     /** Reads what follows ALTER in {@code ALTER CHECK} or {@code ALTER CONSTRAINT}. */

@@ -5,10 +5,9 @@ import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.TypeKind;
 import io.quorate.sql.parse.CollationNames;
+import io.quorate.sql.parse.ExpressionDeclaration;
 import io.quorate.sql.parse.ReservedWords;
-import io.quorate.sql.parse.StatementParser;
 import io.quorate.sql.parse.TokenCursor;
-import io.quorate.sql.syntax.Node;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -92,9 +91,11 @@ final class ColumnParser {
         collation = typeParser.getCollation();
         acceptCollation();
         if (cursor.acceptKeywords("GENERATED", "ALWAYS", "AS") || cursor.acceptKeywords("AS")) {
-            Node expression = cursor.readParenthesized(() -> StatementParser.readExpression(cursor));
+            ExpressionDeclaration expression = ExpressionDeclaration.readParenthesized(cursor);
             generation = new DefaultClause.Generation(
-                    expression, !cursor.acceptKeywords("VIRTUAL") && cursor.acceptKeywords("STORED"));
+                    expression.syntax(),
+                    expression.isVersion2(),
+                    !cursor.acceptKeywords("VIRTUAL") && cursor.acceptKeywords("STORED"));
         }
         return true;
     }

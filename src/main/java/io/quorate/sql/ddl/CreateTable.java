@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.quorate.schema.Collation;
 import io.quorate.schema.Column;
+import io.quorate.schema.ColumnDefault;
 import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.RowIdColumn;
 import io.quorate.schema.TableDefinition;
@@ -40,6 +41,22 @@ public record CreateTable(TableName table, boolean ifNotExists, TableClauses cla
             throw TableValidator.createInvisibleKeyError();
         }
         return CheckListEditor.createChecks(definition, clauses);
+    }
+
+    /** Returns {@code definition}, a result of {@link #buildDefinition}, with only the expressions that select version 2. */
+    TableDefinition retainVersion2Expressions(TableDefinition definition) {
+        List<Column> columns = new ArrayList<>(definition.columns());
+        for (TableClause.AddColumn clause : clauses.listAll(TableClause.AddColumn.class)) {
+            if (clause.column().defaultValue() instanceof DefaultClause.Generation generation
+                    && !generation.isVersion2()) {
+                int position = definition.findColumnPosition(clause.column().name());
+                columns.set(position, columns.get(position).withDefault(new ColumnDefault.None()));
+            }
+        }
+        List<TableClause> checks = clauses.clauses().stream()
+                .filter(clause -> clause instanceof TableClause.AddCheck check && check.isVersion2())
+                .toList();
+        return CheckListEditor.createChecks(definition.withColumns(columns), new TableClauses(checks));
     }
 
     /** Returns the steps of {@link #buildDefinition} that can fail independently, followed by the whole of it. */

@@ -65,7 +65,7 @@ public sealed interface DefaultClause {
     }
 
     /** The expression of a generated column. {@link GeneratedColumnRules} resolves it once all columns are known. */
-    record Generation(Node expression, boolean stored) implements DefaultClause {
+    record Generation(Node expression, boolean isVersion2, boolean stored) implements DefaultClause {
         @Override
         public ColumnDefault resolveDefault(Column column, ZoneId zone) {
             return new ColumnDefault.Generated(

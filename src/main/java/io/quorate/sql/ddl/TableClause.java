@@ -70,6 +70,7 @@ public sealed interface TableClause {
     record AddCheck(
             @Nullable String name,
             Node condition,
+            boolean isVersion2,
             boolean enforced,
             @Nullable String columnName) implements TableClause {}
 

@@ -12,6 +12,7 @@ import io.quorate.schema.DatabaseDefinition;
 import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.IndexPart;
 import io.quorate.schema.SqlQuoting;
+import io.quorate.schema.StoredExpression;
 import io.quorate.schema.TableDefinition;
 import io.quorate.schema.TypeKind;
 import io.quorate.schema.value.Binary;
@@ -21,6 +22,7 @@ import io.quorate.schema.value.ValueFormat;
 import io.quorate.sql.stored.PortableExpression;
 import java.time.ZoneId;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Prints definitions as MySQL's SHOW CREATE statements do. */
@@ -42,10 +44,23 @@ public final class DefinitionFormatter {
 
     /** Returns the CREATE TABLE statement of {@code table}, with TIMESTAMP defaults in {@code zone}. */
     public static String formatTable(TableDefinition table, long nextAutoIncrement, ZoneId zone) {
+        return formatTable(
+                table,
+                nextAutoIncrement,
+                zone,
+                expression -> PortableExpression.formatText(expression, table.columns()));
+    }
+
+    /** {@code expressionFormatter} prints the expressions of generated columns and CHECK constraints. */
+    static String formatTable(
+            TableDefinition table,
+            long nextAutoIncrement,
+            ZoneId zone,
+            Function<StoredExpression, String> expressionFormatter) {
         Stream<String> columns = table.declaredColumns().stream()
-                .map(column -> formatColumn(column, table.columns(), table.collation(), zone));
+                .map(column -> formatColumn(column, expressionFormatter, table.collation(), zone));
         Stream<String> indexes = table.declaredIndexes().stream().map(index -> formatIndex(table, index));
-        Stream<String> checks = table.checks().stream().map(check -> formatCheck(check, table.columns()));
+        Stream<String> checks = table.checks().stream().map(check -> formatCheck(check, expressionFormatter));
         StringBuilder output = new StringBuilder("CREATE TABLE ").append(SqlQuoting.quoteIdentifier(table.name()));
         output.append(Stream.concat(Stream.concat(columns, indexes), checks)
                 .collect(joining(",\n  ", " (\n  ", "\n) ENGINE=" + ENGINE)));
@@ -61,11 +76,15 @@ public final class DefinitionFormatter {
     }
 
     public static String formatColumn(Column column, Collation tableCollation, ZoneId zone) {
-        return formatColumn(column, List.of(), tableCollation, zone);
+        return formatColumn(
+                column, expression -> PortableExpression.formatText(expression, List.of()), tableCollation, zone);
     }
 
     private static String formatColumn(
-            Column column, List<Column> tableColumns, Collation tableCollation, ZoneId zone) {
+            Column column,
+            Function<StoredExpression, String> expressionFormatter,
+            Collation tableCollation,
+            ZoneId zone) {
         ColumnType type = column.type();
         StringBuilder output = new StringBuilder(SqlQuoting.quoteIdentifier(column.name()))
                 .append(' ')
@@ -75,9 +94,7 @@ public final class DefinitionFormatter {
         }
         if (column.defaultValue() instanceof ColumnDefault.Generated generated) {
             output.append(" GENERATED ALWAYS AS (%s) %s"
-                    .formatted(
-                            PortableExpression.formatText(generated.expression(), tableColumns),
-                            generated.getStorageKeyword()));
+                    .formatted(expressionFormatter.apply(generated.expression()), generated.getStorageKeyword()));
         }
         if (!column.nullable()) {
             output.append(" NOT NULL");
@@ -145,11 +162,11 @@ public final class DefinitionFormatter {
                 + (index.visible() ? "" : " /*!80000 INVISIBLE */");
     }
 
-    private static String formatCheck(CheckConstraint check, List<Column> tableColumns) {
+    private static String formatCheck(CheckConstraint check, Function<StoredExpression, String> expressionFormatter) {
         return "CONSTRAINT %s CHECK (%s)%s"
                 .formatted(
                         SqlQuoting.quoteIdentifier(check.name()),
-                        PortableExpression.formatText(check.condition(), tableColumns),
+                        expressionFormatter.apply(check.condition()),
                         check.enforced() ? "" : " /*!80016 NOT ENFORCED */");
     }
 

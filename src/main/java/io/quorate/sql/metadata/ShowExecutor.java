@@ -18,6 +18,7 @@ import io.quorate.sql.parse.CollationNames;
 import io.quorate.sql.parse.ReservedWords;
 import io.quorate.sql.parse.Token;
 import io.quorate.sql.parse.TokenCursor;
+import io.quorate.sql.stored.PortableExpression;
 import io.quorate.store.catalog.Catalog;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -173,7 +174,10 @@ final class ShowExecutor {
     private RowSet showCreateTable(TableDefinition table) {
         context.recordShownTable(table);
         String statement = DefinitionFormatter.formatTable(
-                table, systemRows.store().getNextAutoIncrement(table.id()), context.getTimeZone());
+                table,
+                systemRows.store().getNextAutoIncrement(table.id()),
+                context.getTimeZone(),
+                expression -> PortableExpression.formatVersionedText(expression, table.columns()));
         return createSingleRow(List.of("Table", "Create Table"), table.name(), statement);
     }
 

@@ -34,6 +34,7 @@ final class Lexer {
     private @Nullable Object value;
     private boolean afterComment;
     private boolean inVersionedComment;
+    private boolean expandsVersion2Comment;
 
     Lexer(byte[] text, int offset, int limit, LexicalMode mode) {
         this.text = text;
@@ -83,6 +84,11 @@ final class Lexer {
     /** Returns whether a comment or a comment delimiter lies between the previous token and this one. */
     boolean isAfterComment() {
         return afterComment;
+    }
+
+    /** Makes the content of each later {@link ExpressionDeclaration#VERSION_2_COMMENT} a token. */
+    void enableVersion2Comment() {
+        expandsVersion2Comment = true;
     }
 
     boolean isSymbol(char symbol) {
@@ -381,6 +387,7 @@ final class Lexer {
 
     private void skipBlockComment() {
         int commentStart = position;
+        boolean selectsVersion2 = expandsVersion2Comment && startsWith(ExpressionDeclaration.VERSION_2_COMMENT);
         position += 2;
         boolean hint = peekByte(0) == '+';
         boolean versioned = peekByte(0) == '!';
@@ -390,7 +397,9 @@ final class Lexer {
             if (position - start < VERSION_DIGITS) {
                 position = start;
             }
-            if (position == start || Double.parseDouble(getText()) <= ServerProperties.VERSION_NUMBER) {
+            if (selectsVersion2
+                    || position == start
+                    || Double.parseDouble(getText()) <= ServerProperties.VERSION_NUMBER) {
                 inVersionedComment = true;
                 return;
             }

@@ -125,6 +125,10 @@ public final class StatementNormalizer {
 
     private StatementText scanStatement(boolean prepared) {
         lexer.readToken();
+        // The log stores the text of ALTER TABLE, which a node of an earlier release must be able to parse.
+        if (lexer.isWord("CREATE")) {
+            lexer.enableVersion2Comment();
+        }
         pendingStart = lexer.getStart();
         pendingEnd = lexer.getEnd();
         Action previous = findAction();

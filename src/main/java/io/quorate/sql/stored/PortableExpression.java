@@ -7,6 +7,7 @@ import io.quorate.schema.StoredExpression;
 import io.quorate.schema.TypeKind;
 import io.quorate.schema.value.Temporals;
 import io.quorate.schema.value.Text;
+import io.quorate.sql.parse.ExpressionDeclaration;
 import io.quorate.sql.parse.StatementParser;
 import io.quorate.sql.syntax.Node;
 import java.time.Duration;
@@ -41,6 +42,14 @@ public final class PortableExpression {
         return portable.rewrites.isEmpty()
                 ? expression.text()
                 : new ExpressionPrinter(UnaryOperator.identity(), portable.rewrites).printNode(syntax);
+    }
+
+    /** Returns {@link #formatText} with the comment, if any, that keeps the version of {@code expression} in CREATE TABLE. */
+    public static String formatVersionedText(StoredExpression expression, List<Column> columns) {
+        String text = formatText(expression, columns);
+        return expression.version().isAtLeast(ConversionVersion.V3)
+                ? text
+                : text + " " + ExpressionDeclaration.VERSION_2_COMMENT;
     }
 
     private void addRewrites(Node.Call call) {
