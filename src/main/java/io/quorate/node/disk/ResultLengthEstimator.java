@@ -65,6 +65,12 @@ final class ResultLengthEstimator {
                         .mapToDouble(argument -> estimateNode(argument, values))
                         .sum();
             case "REPEAT" -> estimateNode(arguments.getFirst(), values) * readCount(arguments.getLast());
+            case "CONCAT_WS" ->
+                estimateCall("CONCAT", arguments.subList(1, arguments.size()), values)
+                        + (arguments.size() - 2) * estimateNode(arguments.getFirst(), values);
+            case "HEX" -> 2 * estimateNode(arguments.getFirst(), values);
+            // A line feed follows every 76 characters.
+            case "TO_BASE64" -> 4 * Math.ceil(estimateNode(arguments.getFirst(), values) / 3) * 77 / 76;
             case "MD5", "SHA", "SHA2" -> MAX_DIGEST_BYTES;
             default -> UNKNOWN;
         };

@@ -62,6 +62,9 @@ class WriteSizeEstimatorTest {
             ADD g VARCHAR(700) AS (SUBSTRING(label, 1)) STORED, ADD KEY (g)                           | 1.1
             ADD g TEXT AS (CONCAT(id, '-', label, SHA2(label, 512))) STORED                           | 1.2
             ADD g LONGTEXT AS (REPEAT(label, 40000)) STORED                                           | 1.1
+            ADD g TEXT AS (HEX(label)) STORED                                                         | 1.1
+            ADD g TEXT AS (TO_BASE64(REPEAT(label, 4000))) STORED                                     | 1.1
+            ADD g TEXT AS (CONCAT_WS(REPEAT(label, 900), label, label, label)) STORED                 | 1.1
             """)
     void chargesABuildForTheValuesThatItAdds(String clauses, double maxRatio, @TempDir Path directory) {
         assertThat(computeChargeRatio(clauses, directory)).isBetween(1.0, maxRatio);
@@ -69,7 +72,7 @@ class WriteSizeEstimatorTest {
 
     @ParameterizedTest
     @ValueSource(
-            strings = {"ADD g TEXT AS (HEX(label)) STORED", "ADD g LONGTEXT AS (REPEAT(label, id * 40000)) STORED"})
+            strings = {"ADD g TEXT AS (REPLACE(label, 'l', 'x')) STORED", "ADD g LONGTEXT AS (REPEAT(label, id * 40000)) STORED"})
     void chargesABuildForAnExpressionWithoutALengthRule(String clauses, @TempDir Path directory) {
         double ratio = computeChargeRatio(clauses, directory);
 
