@@ -72,7 +72,10 @@ class WriteSizeEstimatorTest {
 
     @ParameterizedTest
     @ValueSource(
-            strings = {"ADD g TEXT AS (REPLACE(label, 'l', 'x')) STORED", "ADD g LONGTEXT AS (REPEAT(label, id * 40000)) STORED"})
+            strings = {
+                "ADD g TEXT AS (REPLACE(label, 'l', 'x')) STORED",
+                "ADD g LONGTEXT AS (REPEAT(label, id * 40000)) STORED"
+            })
     void chargesABuildForAnExpressionWithoutALengthRule(String clauses, @TempDir Path directory) {
         double ratio = computeChargeRatio(clauses, directory);
 
