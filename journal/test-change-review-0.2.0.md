@@ -174,3 +174,7 @@ A second model read the first and wrote the second.
 |---|---|
 | `StoredYearUpgradeTest` | Three expected failures are plain assertions. `printsDefinitionThatAcceptsTheRowsOfAnOldTable` expects the version comment after `year(d)`. |
 | `WriteSizeEstimatorTest` | The expected failure with `HEX` is a plain assertion with a tighter bound. One with `REPLACE` replaces it. |
+
+## Stalled tables in the status
+
+Recorded by their author. No assertion changed: `GroupViewBuilder` and `ReportedIdentityTest` pass the new field `tablesStalled`.

@@ -33,12 +33,13 @@ public record GroupView(String name, List<NodeView> nodes, List<String> missingM
             return status == null ? "unreachable" : Names.formatConstant(status.state());
         }
 
-        /** Returns whether the group can rely on this node: it is verified, serves, syncs its log and is not drained. */
+        /** Returns whether the group can rely on this node: it is verified, serves, has no stalled disk and is not drained. */
         public boolean isAvailable() {
             return status != null
                     && status.isServing()
                     && status.trust() == NodeStatus.Trust.VERIFIED
                     && !status.hasStalledLog()
+                    && !status.hasStalledTables()
                     && !status.drained();
         }
 

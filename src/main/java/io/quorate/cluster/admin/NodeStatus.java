@@ -88,6 +88,8 @@ public record NodeStatus(
      *     earlier release
      * @param logStalled whether an fsync of the log hangs, so that the node acknowledges no writes; null on a node of an
      *     earlier release
+     * @param tablesStalled whether a read of the tables' disk hangs, so that routers avoid the node; null on a node of an
+     *     earlier release
      * @param hostLoad null if the node cannot measure it
      */
     public record Resources(
@@ -95,6 +97,7 @@ public record NodeStatus(
             long diskTotalBytes,
             @Nullable Boolean diskAlmostFull,
             @Nullable Boolean logStalled,
+            @Nullable Boolean tablesStalled,
             Instant certificateExpiry,
             @Nullable HostLoad hostLoad) {}
 
@@ -121,6 +124,10 @@ public record NodeStatus(
 
     public boolean hasStalledLog() {
         return Boolean.TRUE.equals(resources.logStalled());
+    }
+
+    public boolean hasStalledTables() {
+        return Boolean.TRUE.equals(resources.tablesStalled());
     }
 
     /** Returns whether the node is verified, serves and does not lag. */

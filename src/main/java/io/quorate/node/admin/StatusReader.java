@@ -68,6 +68,7 @@ final class StatusReader {
                 usedBytes + usableBytes,
                 node.diskMeter().isAlmostFull(),
                 replication.logStalled(),
+                node.replica().isDiskStalled(),
                 node.tls().getCertificateExpiry(),
                 hostLoad.sampleLoad());
     }

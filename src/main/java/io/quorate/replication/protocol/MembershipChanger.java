@@ -154,9 +154,12 @@ final class MembershipChanger {
         replicas.listStatuses().stream()
                 .filter(ReplicaStatus::awaitingSnapshot)
                 .forEach(status -> blockedNodes.add(status.id()));
+        replicas.getStreams().stream()
+                .filter(ReplicaStream::hasStalledLog)
+                .forEach(stream -> blockedNodes.add(stream.getId()));
         if (!replicas.canReachVerifiedMajority(updated, blockedNodes)) {
             return OperationResult.ofRefusal(
-                    "after the change, a majority would need a node that lacks disk space or awaits a snapshot: nodes="
+                    "after the change, a majority would need a node that lacks disk space, cannot sync its log or awaits a snapshot: nodes="
                             + blockedNodes.stream().map(NodeId::name).sorted().collect(Collectors.joining(",")));
         }
         requestIndex = replicas.appendMembership(updated);

@@ -30,6 +30,8 @@ final class ReplicaStream {
     private final ReplayPacer replayPacer;
     private final SendWindow window = new SendWindow();
     private final SendWindow unreceivedWindow = new SendWindow();
+    private final StallTimer syncTimer;
+    private long syncStallMillis;
     private @Nullable ReplicaRun run;
     private long recordedIndex;
     private long lastContactMillis;
@@ -51,6 +53,7 @@ final class ReplicaStream {
         this.id = id;
         this.rounds = rounds;
         replayPacer = new ReplayPacer(node);
+        syncTimer = new StallTimer(node.nowMillis);
         outline = node.log.getOutline();
         nextIndex = outline.getLastIndex() + 1;
         lastContactMillis = node.nowMillis;
@@ -66,6 +69,8 @@ final class ReplicaStream {
         run.onReply(reply);
         lastContactMillis = node.nowMillis;
         recordedIndex = Math.max(recordedIndex, run.getDurableIndex());
+        syncStallMillis =
+                syncTimer.measureStallMillis(run.getDurableIndex(), node.log.getCommitIndex(), node.nowMillis);
         window.releaseThrough(run.getDurableIndex());
         unreceivedWindow.releaseThrough(run.getDurableIndex());
         if (outline.contains(reply.report().lastPosition())) {
@@ -170,6 +175,16 @@ final class ReplicaStream {
 
     boolean isReachableWithin(long timeoutMillis) {
         return node.nowMillis - lastContactMillis <= timeoutMillis && !node.downPeers.contains(id);
+    }
+
+    /**
+     * Returns whether the replica has made no committed entry durable for the stall timeout, and reports a fault. The
+     * timer alone also expires during a network partition, and the report alone also covers faults of the tables.
+     */
+    boolean hasStalledLog() {
+        return run != null
+                && run.getReport().readiness() == Readiness.UNABLE
+                && syncStallMillis > node.settings.stallTimeoutMillis();
     }
 
     NodeId getId() {

@@ -23,6 +23,7 @@ public final class GroupViewBuilder {
     private final Set<Integer> drained = new HashSet<>();
     private final Set<Integer> withoutTables = new HashSet<>();
     private final Set<Integer> withStalledLog = new HashSet<>();
+    private final Set<Integer> withStalledTables = new HashSet<>();
     private final Map<Integer, HostLoad> hostLoads = new HashMap<>();
     private final Map<Integer, NodeStatus.Versions> versions = new HashMap<>();
     private double writesPerSecond;
@@ -61,6 +62,11 @@ public final class GroupViewBuilder {
 
     public GroupViewBuilder setLogStalled(Integer... nodeNumbers) {
         withStalledLog.addAll(List.of(nodeNumbers));
+        return this;
+    }
+
+    public GroupViewBuilder setTablesStalled(Integer... nodeNumbers) {
+        withStalledTables.addAll(List.of(nodeNumbers));
         return this;
     }
 
@@ -130,6 +136,7 @@ public final class GroupViewBuilder {
                         1L << 30,
                         false,
                         withStalledLog.contains(number),
+                        withStalledTables.contains(number),
                         Instant.MAX,
                         hostLoads.get(number)),
                 new NodeStatus.Traffic(state == State.RUNNING ? writesPerSecond : 0, 0, null, null),

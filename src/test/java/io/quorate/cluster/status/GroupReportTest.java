@@ -36,6 +36,17 @@ class GroupReportTest {
     }
 
     @Test
+    void excludesNodeWithStalledTablesFromAvailability() {
+        group.setTablesStalled(2);
+
+        assertThat(group.build().nodes())
+                .filteredOn(GroupView.NodeView::isAvailable)
+                .map(GroupView.NodeView::id)
+                .hasSize(4)
+                .noneMatch(id -> id.endsWith("n2"));
+    }
+
+    @Test
     void writesUnknownValuesAsNull() {
         group.setUnreachable(5);
 

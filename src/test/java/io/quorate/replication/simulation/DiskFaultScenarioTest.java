@@ -3,6 +3,7 @@ package io.quorate.replication.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.replication.DiskCondition;
+import io.quorate.replication.MembershipChange;
 import io.quorate.replication.OperationResult;
 import io.quorate.replication.ReplicationProtocol;
 import io.quorate.replication.TrustState;
@@ -36,6 +37,43 @@ class DiskFaultScenarioTest extends GroupScenario {
 
         n5.setDiskFault(Machine.DiskFault.NONE);
         group.waitUntil("n5 reports no stalled log", () -> !n5.getStatus().logStalled());
+    }
+
+    @Test
+    void refusesRemovalWhoseMajorityNeedsStalledLog() {
+        stallLogs(n4, n5);
+
+        OperationResult result = removeMember(n2);
+
+        assertThat(result.outcome()).isEqualTo(OperationResult.Outcome.REFUSED);
+        assertThat(result.detail()).endsWith("nodes=n4,n5");
+        commitWrites(1);
+
+        n4.setDiskFault(Machine.DiskFault.NONE);
+        waitForCatchUp(n4);
+        group.scheduler.runFor(1000);
+        assertThat(removeMember(n2).outcome()).isEqualTo(OperationResult.Outcome.COMPLETED);
+    }
+
+    @Test
+    void removesNodesWithStalledLogs() {
+        stallLogs(n4, n5);
+
+        assertThat(removeMember(n4).outcome()).isEqualTo(OperationResult.Outcome.COMPLETED);
+        assertThat(removeMember(n5).outcome()).isEqualTo(OperationResult.Outcome.COMPLETED);
+        commitWrites(1);
+    }
+
+    private void stallLogs(Machine... machines) {
+        Stream.of(machines).forEach(machine -> machine.setDiskFault(Machine.DiskFault.STALLED));
+        commitWrites(1);
+        assertNoPromotion();
+    }
+
+    private OperationResult removeMember(Machine machine) {
+        return group.runOperation(
+                n1,
+                (protocol, callback) -> protocol.changeMembership(new MembershipChange.Remove(machine.id), callback));
     }
 
     @Test
