@@ -6,10 +6,16 @@
 
 **Cause.** The router refused the pool's cleanup with 1290 and kept the connection, which the pool reused with autocommit off.
 
-**Fix.** The router closes a connection after refusing `COM_INIT_DB`, or a query that begins with `ROLLBACK`, `SET` or `USE`.
+**Fix.** The router closes a connection after refusing `COM_INIT_DB`, or a query or preparation whose remaining statements include `ROLLBACK`, `SET` or `USE`.
+A node ends the session if it abandons such a query after repeated node failures, where it gave error 1317.
+
+**First attempt.** It tested only the first word. With three nodes killed, a connection stayed open with autocommit off if the statement followed a line comment,
+a comment of 2,000 bytes or another statement, or stood in a versioned comment. `StatementScanner.hasSessionReset` now splits the query as a node does.
 
 **Cost.** Such a client must reconnect.
 
-**Not covered.** A node's own refusal of `SET`, and such a statement after a line comment or another statement.
+**A node's other errors**, from reading the code. A short `ROLLBACK`, `SET` of a system variable, or `USE` reserves no memory and is not refused under overload (`TransactionEndTest`).
+The router repeats one that gets 1290 from a former primary. While a lost transaction is pending, `SET` and `USE` can get 1213, and the connection stays open
+with its earlier settings. That error reports the transaction, so pools avoid it by their `ROLLBACK`. Closing the connection would break the retry of a client that commits with `SET autocommit = 1`.
 
-**Test.** `RouterGroupsIT.refusesOnlyGroupWithoutMajorityAndResumesOnSameConnection`.
+**Tests.** `PendingRequestTest`, `RelaySessionTest.endsSessionWhoseResetIsAbandoned` and `RouterGroupsIT.refusesOnlyGroupWithoutMajorityAndResumesOnSameConnection`.

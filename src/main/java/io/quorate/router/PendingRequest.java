@@ -13,10 +13,8 @@ import io.quorate.mysql.server.MemoryPool;
 import io.quorate.mysql.statement.StatementScanner;
 import io.quorate.schema.SqlException;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.OptionalLong;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A command, or one statement of a query, from its arrival until its response; it spans all attempts. */
@@ -38,8 +36,6 @@ final class PendingRequest {
 
     private static final int HIGH_MEMORY_USAGE_BYTES = 1 << 20;
     private static final byte[] EMPTY = new byte[0];
-    private static final int MAX_RESET_PREFIX_BYTES = 1024;
-    private static final Pattern SESSION_RESET = Pattern.compile("(?is)(?:\\s++|/\\*.*?\\*/)*+(?:ROLLBACK|SET|USE)\\b");
 
     private final MemoryPool responseMemory;
     private final Packet command;
@@ -174,19 +170,11 @@ final class PendingRequest {
     /** Returns whether the session stays consistent if no node sees this command, unlike one that binds parameters. */
     boolean canBeDropped() {
         return switch (command.getType()) {
-            case Command.QUERY -> !resetsSessionState();
-            case Command.PING, Command.STMT_PREPARE -> true;
+            case Command.QUERY, Command.STMT_PREPARE ->
+                !StatementScanner.hasSessionReset(command.payload(), Math.max(statementOffset, 1));
+            case Command.PING -> true;
             default -> false;
         };
-    }
-
-    /** A pool reuses an open connection even if such a statement failed, for example with autocommit still off. */
-    private boolean resetsSessionState() {
-        byte[] payload = command.payload();
-        int length = Math.min(payload.length - 1, MAX_RESET_PREFIX_BYTES);
-        return SESSION_RESET
-                .matcher(new String(payload, 1, length, StandardCharsets.ISO_8859_1))
-                .lookingAt();
     }
 
     /** Returns whether an attempt ended without an answer. */

@@ -16,6 +16,7 @@ public final class StatementScanner {
     private static final int VERSION_DIGITS = 5;
     private static final Pattern KILL =
             Pattern.compile("KILL\\s+(?:(?:QUERY|CONNECTION)\\s+)?(\\d{1,18})\\b", Pattern.CASE_INSENSITIVE);
+    private static final Pattern SESSION_RESET = Pattern.compile("(?:ROLLBACK|SET|USE)\\b", Pattern.CASE_INSENSITIVE);
     private static final Pattern INTRODUCER =
             Pattern.compile("\\b(?:_(?:binary|latin1|ascii|utf8(?:mb[34])?)\\s*['\"]|N')\\z", Pattern.CASE_INSENSITIVE);
 
@@ -48,6 +49,27 @@ public final class StatementScanner {
         }
         Matcher matcher = KILL.matcher(decodePrefix(text, start));
         return matcher.lookingAt() ? OptionalLong.of(Long.parseLong(matcher.group(1))) : OptionalLong.empty();
+    }
+
+    /**
+     * Returns whether a statement at or after {@code offset} is ROLLBACK, SET or USE, with or without backslash escapes.
+     * A pool reuses an open connection even if such a statement failed, for example with autocommit still off.
+     */
+    public static boolean hasSessionReset(byte[] text, int offset) {
+        return hasSessionReset(text, offset, true) || hasSessionReset(text, offset, false);
+    }
+
+    private static boolean hasSessionReset(byte[] text, int offset, boolean backslashEscapes) {
+        for (int start = offset;
+                start < text.length;
+                start = findNextStatement(text, findStatementEnd(text, start, backslashEscapes, false))) {
+            int wordStart = skipToFirstWord(text, start);
+            if (wordStart < text.length
+                    && SESSION_RESET.matcher(decodePrefix(text, wordStart)).lookingAt()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /**

@@ -14,6 +14,7 @@ import io.quorate.mysql.relay.SessionState;
 import io.quorate.mysql.server.ClientConnection;
 import io.quorate.node.account.Account;
 import io.quorate.node.account.Authenticator;
+import io.quorate.mysql.statement.StatementScanner;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import io.quorate.sql.CommitTag;
@@ -326,6 +327,11 @@ final class RelaySession implements ResponseTarget {
 
     private boolean reportAbandonment(Request request, ResultSink sink) {
         if (!request.executable()) {
+            if (new Packet(commandPayload, 0).getType() == Command.QUERY
+                    && StatementScanner.hasSessionReset(commandPayload, Math.max(request.statementOffset(), 1))) {
+                // Ends the session, which no pool may reuse.
+                session.markEarlierOutcomeUnknown();
+            }
             failStatement(sink, createAbandonmentError());
         }
         return !request.executable();

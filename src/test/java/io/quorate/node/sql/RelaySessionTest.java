@@ -219,6 +219,17 @@ class RelaySessionTest {
         assertCounterEquals(1);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"ROLLBACK", "SET autocommit = 1", "USE test"})
+    void endsSessionWhoseResetIsAbandoned(String statement) throws InterruptedException {
+        StreamClient connection = attachSession(1, 1);
+
+        connection.sendMessage(new Request(2, 0, 0, TestPackets.createQuery(statement), false));
+
+        assertThat(connection.readPacket().getType()).isEqualTo(Responses.ERROR);
+        assertThat(connection.readPacket()).isNull();
+    }
+
     @Test
     void endsSessionInsteadOfDenyingEffectOfAbandonedMigration() throws InterruptedException {
         engine.recordMigration(new CommitTag(SESSION_ID, 2));
