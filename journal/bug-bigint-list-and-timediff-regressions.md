@@ -1,9 +1,13 @@
-# Two comparisons differ from MySQL and from 6b45cd6
+# Two comparisons differed from MySQL and from 6b45cd6
 
-**Found by** a model that tested the clients. **Open, without a test.**
+**Found by** a model that tested the clients.
 
-**Symptom.** On an unindexed `BIGINT`, `v IN (1.5e18, 2)` also matches 1500000000000000001 in MySQL, but not here. `TIMEDIFF(tm, COALESCE(tm, dt))` is NULL there and 00:00:00 here.
+**Symptom.** On an unindexed `BIGINT`, `v IN (1.5e18, 2)` also matches 1500000000000000001 in MySQL, but did not here. Neither did `v IN (?, ?)`, and `NULLIF(v, 9223372036854775807e0)` differed too.
+`TIMEDIFF(tm, COALESCE(tm, dt))` is NULL there and was 00:00:00 here.
 
-**Cause.** d964894e compares as MySQL does with an index. 996c320d keeps the kind of a `TIME` alternative, which MySQL widens.
+**Cause.** d964894e compared every list as MySQL does with an index. On a table scan, MySQL is exact only if no candidate is an integer, a decimal, NULL or a parameter, and the column can store each.
+996c320d kept the kind of a `TIME` alternative, which MySQL widens.
 
-**Untried fix.** Undo the first, and limit the second to `DATE`.
+**Fix.** The predicate follows those rules (`BigintRounding`), and an index still finds exact keys, as in MySQL. A `TIME` alternative is widened.
+
+**Tests.** `BigintComparisonTest` and `RareStatementTest.readsOperandsOfTimeDifferenceAsMysql`.

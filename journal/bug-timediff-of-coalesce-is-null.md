@@ -8,5 +8,11 @@
 
 **Test.** `RareStatementTest.computesDifferenceOfSelectedDateAndDate`.
 
-**Open.** Of the tester's 1,681 pairs of operands, 53 still differ, down from 321. In those that were read, neither operand has a date type, and one is a date without a time, as text or a number. MySQL reads `'2020-01-02'` there as the time 00:20:20,
-and gives NULL for the number `20200102`. No fix was tried. `computesNoDifferenceOfNumbersBeyondTimeRange` is the expected failure.
+## Dates as text or numbers
+
+Unless an operand has a date type, MySQL reads `'2020-01-02'` as the time 00:20:20, and gives NULL for the number `20200102`, each with a warning. Beside a date, it also reads `200102` and `'2020/01/02'` as dates.
+`readDifferenceOperand` now does the same. Of 2,704 pairs of operands, 56 differ, down from 721. They have a date with a zero month or day, which Quorate does not support, or differ in trailing zeros only.
+
+**Cost.** A strict write of such a difference gets error 1292, as in MySQL.
+
+**Tests.** `computesNoDifferenceOfNumbersBeyondTimeRange` and `readsOperandsOfTimeDifferenceAsMysql`.

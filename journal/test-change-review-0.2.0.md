@@ -178,3 +178,7 @@ A second model read the first and wrote the second.
 ## Stalled tables in the status
 
 Recorded by their author. No assertion changed: `GroupViewBuilder` and `ReportedIdentityTest` pass the new field `tablesStalled`.
+
+## Expected failures of SQL expressions
+
+Recorded by their author. `BigintComparisonTest.roundsNoColumnForConstantSubquery` and `RareStatementTest.computesNoDifferenceOfNumbersBeyondTimeRange` lost their `ExpectedFailure` wrappers, and assert the same values.

@@ -2,7 +2,6 @@ package io.quorate.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.quorate.testing.ExpectedFailure;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,9 +39,45 @@ class BigintComparisonTest extends EngineTestBase {
 
     @Test
     void roundsNoColumnForConstantSubquery() {
-        String sum = first.execute("SELECT SUM(id) FROM large WHERE n IN (SELECT 1.5e18)");
+        assertThat(first.execute("SELECT SUM(id) FROM large WHERE n IN (SELECT 1.5e18)"))
+                .isEqualTo("1");
+        assertThat(first.execute("SELECT SUM(id) FROM large WHERE n NOT IN (SELECT '1500000000000000000')"))
+                .isEqualTo("2");
+    }
 
-        ExpectedFailure.assertStillFails(
-                "bug-bigint-compared-with-double", () -> assertThat(sum).isEqualTo("1"));
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = ';',
+            textBlock = """
+                    n IN (1.5e18, 2); 3
+                    n IN (1.5e18, 2.0); 3
+                    n IN (1.5e18, NULL); 3
+                    n IN (1.5e18, 2.5e0); 3
+                    n IN (1.5e18, 1e19); 3
+                    n IN (1.5e18, '2'); 1
+                    k IN (1.5e18, 2); 1
+                    n BETWEEN 2e0 AND 1.5e18; 1
+                    n BETWEEN 2 AND 1.5e18; 3
+                    n BETWEEN 2.5e0 AND 1.5e18; 3
+                    (n BETWEEN NULL AND 1.5e18) IS NULL; 3
+                    """)
+    void roundsColumnUnlessAllConstantsAreConverted(String condition, String expectedSum) {
+        assertThat(first.execute("SELECT SUM(id) FROM large WHERE " + condition))
+                .isEqualTo(expectedSum);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'n IN (?, ?)', 3", "'k IN (?, ?)', 1", "n BETWEEN ? AND ?, 3"})
+    void roundsUnindexedColumnForListOfParameters(String condition, String expectedSum) {
+        assertThat(first.execute(first.prepare("SELECT SUM(id) FROM large WHERE " + condition), 2.0, 1.5e18))
+                .isEqualTo(expectedSum);
+    }
+
+    @Test
+    void roundsColumnForNullIfOfConstantOutOfRange() {
+        first.executeAll("INSERT INTO large VALUES (4, 9223372036854775807, n)");
+
+        assertThat(first.execute("SELECT SUM(id) FROM large WHERE NULLIF(n, 9223372036854775807e0) IS NULL"))
+                .isEqualTo("4");
     }
 }

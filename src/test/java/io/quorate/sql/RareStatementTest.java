@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.quorate.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The expected replies are those of MySQL 8.4. */
@@ -68,10 +69,32 @@ class RareStatementTest extends EngineTestBase {
 
     @Test
     void computesNoDifferenceOfNumbersBeyondTimeRange() {
-        String isNull = first.execute("SELECT TIMEDIFF(20200102, 20200102) IS NULL");
+        assertThat(first.execute("SELECT TIMEDIFF(20200102, 20200102) IS NULL")).isEqualTo("1");
+    }
 
-        ExpectedFailure.assertStillFails(
-                "bug-timediff-of-coalesce-is-null", () -> assertThat(isNull).isEqualTo("1"));
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = ';',
+            quoteCharacter = '"',
+            textBlock = """
+                    tm, COALESCE(tm, dt); none
+                    tm, IF(id = 1, tm, d); none
+                    dt, COALESCE(tm, dt); -838:59:59
+                    tm, '2020-01-02'; 09:39:40
+                    tm, '1999-12-31'; none
+                    tm, 8390000; none
+                    tm, 8385959; -828:59:59
+                    d, 200102; 24:00:00
+                    d, '2020/01/02'; 24:00:00
+                    """)
+    void readsOperandsOfTimeDifferenceAsMysql(String operands, String expectedDifference) {
+        engine.raiseGroupVersion();
+        first.executeAll(
+                "CREATE TABLE u (id INT PRIMARY KEY, tm TIME, d DATE, dt DATETIME)",
+                "INSERT INTO u VALUES (1, '10:00:00', '2020-01-03', '2001-01-02 01:02:03')");
+
+        assertThat(first.execute("SELECT IFNULL(CONCAT(TIMEDIFF(%s)), 'none') FROM u".formatted(operands)))
+                .isEqualTo(expectedDifference);
     }
 
     @Test

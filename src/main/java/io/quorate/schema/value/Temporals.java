@@ -135,6 +135,12 @@ public final class Temporals {
         return prefix == null ? null : prefix.value();
     }
 
+    /** Parses the time that other text follows, or returns null. */
+    public static @Nullable Duration parseTimeBeforeText(String text) {
+        Prefix<Duration> prefix = TemporalScanner.scanTime(text);
+        return prefix == null ? null : prefix.value();
+    }
+
     /** Returns the first instant whose time in {@code zone} is not before {@code dateTime}, which a transition can skip. */
     public static Instant toInstant(LocalDateTime dateTime, ZoneId zone) {
         ZoneOffsetTransition transition = zone.getRules().getTransition(dateTime);

@@ -169,15 +169,22 @@ public record Comparison(Domain domain, Collation collation, String operation, i
     }
 
     private static boolean comparesBigintWithConstant(List<Expression> operands, String operation) {
+        long doubleCount = operands.stream()
+                .filter(operand -> operand.constant() && operand.getKind().isFloatingPoint())
+                .count();
+        if (operation.equals("BETWEEN")) {
+            return doubleCount == 2 && isBigintColumn(operands.getFirst());
+        }
         return operands.size() == 2
+                && doubleCount == 1
                 && !operation.equals("CASE")
-                && operands.stream()
-                        .anyMatch(operand ->
-                                operand.constant() && operand.getKind().isFloatingPoint())
-                && operands.stream()
-                        .anyMatch(operand -> operand.getKind() == TypeKind.BIGINT
-                                && operand.evaluator() instanceof Evaluator.ColumnValue column
-                                && !column.isAggregate());
+                && operands.stream().anyMatch(Comparison::isBigintColumn);
+    }
+
+    public static boolean isBigintColumn(Expression operand) {
+        return operand.getKind() == TypeKind.BIGINT
+                && operand.evaluator() instanceof Evaluator.ColumnValue column
+                && !column.isAggregate();
     }
 
     /** Returns whether MySQL compares {@code numbers} with a string constant exactly, and not as doubles. */

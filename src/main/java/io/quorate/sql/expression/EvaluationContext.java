@@ -14,6 +14,11 @@ public interface EvaluationContext {
     @Nullable
     Object getParameter(int index);
 
+    /** Returns whether the client has bound the parameters, which otherwise are the literals of a text statement. */
+    default boolean isPreparedStatement() {
+        return false;
+    }
+
     ZoneId getTimeZone();
 
     /** Throws if {@code value} cannot be read as a date in this context. */

@@ -44,10 +44,11 @@ final class ConditionalFunctions {
             // This refuses a literal that cannot be converted, which the key of the evaluated value would only do for a
             // row.
             comparison.convertOperand(operand);
-            return new EqualityTest(
-                    comparison.createKey(
-                            operand.withEvaluator((row, _) -> row[0]).markVolatile()),
-                    comparison.createKey(candidate));
+            Expression value = operand.withEvaluator((row, _) -> row[0]).markVolatile();
+            if (comparison.domain() == Comparison.Domain.BIGINT) {
+                value = BigintRounding.ofConstant(operand.type(), candidate).roundOperand(value);
+            }
+            return new EqualityTest(comparison.createKey(value), comparison.createKey(candidate));
         }
 
         boolean matches(@Nullable Object value, @Nullable Object[] row, EvaluationContext context) {
@@ -164,7 +165,11 @@ final class ConditionalFunctions {
                         && !(alternative.evaluator() instanceof Evaluator.Converted));
         if (!keepsNumericValues && type.kind().isTemporal()) {
             Evaluator text = selectFrom.apply(alternatives.stream()
-                    .map(ConditionalFunctions::toSelectedText)
+                    // MySQL adds the current date to a TIME here.
+                    .map(alternative -> toSelectedText(
+                            alternative.getKind() == TypeKind.TIME
+                                    ? Conversions.toCommonType(alternative, type)
+                                    : alternative))
                     .toList());
             return new Evaluator.Converted(new Evaluator.SelectedTemporal(evaluator, text));
         }

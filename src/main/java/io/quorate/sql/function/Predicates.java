@@ -24,6 +24,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Comparison and logical operators in three-valued logic. */
@@ -83,7 +84,12 @@ final class Predicates {
         if (JsonOperands.hasJsonOperand(call) && !call.getName().equals("BETWEEN")) {
             return JsonOperands.createKeys(call);
         }
-        Expression[] keys = createKeys(call.arguments(), call.getName());
+        Comparison comparison = Comparison.of(call.arguments(), call.getName());
+        Stream<Expression> operands = call.arguments().stream();
+        if (comparison.domain() == Comparison.Domain.BIGINT && call.getName().equals("BETWEEN")) {
+            operands = operands.map(BigintRounding.ofList(call)::roundOperand);
+        }
+        Expression[] keys = operands.map(comparison::createKey).toArray(Expression[]::new);
         for (int index = 0; index < keys.length; index++) {
             checkDateLiteral(call, index, keys[index]);
         }
@@ -236,6 +242,10 @@ final class Predicates {
             // MySQL requires a common collation even though it compares dates.
             var _ = mergeListCollations(call);
         }
+        // MySQL converts a list to BIGINT only if it compares all candidates in the same way.
+        boolean convertsList = isConstantList
+                && list.stream()
+                        .allMatch(candidate -> !candidate.getKind().isExactNumeric() && !candidate.isNullLiteral());
         return candidate -> {
             if (comparesStrings && Types.isStringLike(candidate.type())) {
                 return new Comparison(Comparison.Domain.STRING, listCollation, call.getName());
@@ -246,7 +256,7 @@ final class Predicates {
                     && candidate.getKind().isString();
             Comparison comparison = Comparison.of(
                     List.of(operand, readsDouble ? Conversions.toNumber(candidate) : candidate), call.getName());
-            return !isConstantList && comparison.domain() == Comparison.Domain.BIGINT
+            return !convertsList && comparison.domain() == Comparison.Domain.BIGINT
                     ? new Comparison(Comparison.Domain.DOUBLE, Collation.BINARY, call.getName())
                     : comparison;
         };
@@ -268,7 +278,12 @@ final class Predicates {
             FunctionCall call, Expression operand, List<Expression> candidates, Comparison comparison) {
         List<Expression> keys = candidates.stream().map(comparison::createKey).toList();
         checkDateList(call, comparison, keys);
-        return bindKeyMembership(comparison.createKey(operand), keys);
+        boolean roundsColumn = comparison.domain() == Comparison.Domain.BIGINT
+                && call.arguments().size() > 2;
+        return bindKeyMembership(
+                comparison.createKey(
+                        roundsColumn ? BigintRounding.ofList(call).roundOperand(operand) : operand),
+                keys);
     }
 
     private static Expression bindKeyMembership(Expression operandKey, List<Expression> keys) {

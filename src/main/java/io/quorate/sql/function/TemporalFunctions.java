@@ -9,6 +9,9 @@ import static io.quorate.sql.function.ArgumentType.TIME;
 import static java.util.Objects.requireNonNullElse;
 
 import io.quorate.schema.ColumnType;
+import io.quorate.sql.expression.EvaluationContext;
+import io.quorate.schema.value.ValueFormat;
+import io.quorate.schema.value.TemporalScanner;
 import io.quorate.schema.TypeKind;
 import io.quorate.schema.value.Temporals;
 import io.quorate.schema.value.Text;
@@ -63,7 +66,8 @@ public final class TemporalFunctions {
             "GMT-0",
             "GMT");
 
-    private static final Pattern DATE_DIGITS = Pattern.compile("[0-9]{8}");
+    /** A lower number has no time of day. */
+    private static final BigDecimal END_DATE_NUMBER = BigDecimal.valueOf(100_000_000);
 
     private TemporalFunctions() {}
 
@@ -335,39 +339,74 @@ public final class TemporalFunctions {
                         operand.getKind().isTemporal() ? ConditionalFunctions.toSelectedText(operand) : operand)
                 .bindFunction(
                         createType(call, TypeKind.TIME),
-                        arguments -> {
-                            boolean acceptsDigits =
-                                    hasDateOperand && !arguments.context().usesVersion2Results();
-                            Predicate<Object> hasDate = value -> {
-                                String text = Conversions.decodeString(value);
-                                return Temporals.startsWithDate(text)
-                                        || (acceptsDigits
-                                                && DATE_DIGITS.matcher(text).matches());
-                            };
-                            Object left = arguments.values()[0];
-                            Object right = arguments.values()[1];
-                            if (hasDate.test(left) != hasDate.test(right)) {
-                                return null;
-                            }
-                            Duration end = parseElapsedTime(arguments.getString(0), hasDate.test(left));
-                            Duration start = parseElapsedTime(arguments.getString(1), hasDate.test(right));
-                            if (end == null || start == null) {
-                                Temporals.refusePartialTime(end == null ? left : right);
-                                return null;
-                            }
-                            if (hasDate.test(left)
-                                    && !arguments.context().usesVersion2Results()
-                                    && Temporals.hasTimeAfterDate(arguments.getString(0))
-                                            != Temporals.hasTimeAfterDate(arguments.getString(1))) {
-                                return null;
-                            }
-                            if (!hasDate.test(left) && !arguments.context().usesVersion2Results()) {
-                                end = ResultLimits.clampTime(end, arguments.context());
-                                start = ResultLimits.clampTime(start, arguments.context());
-                            }
-                            return ResultLimits.clampTime(end.minus(start), arguments.context());
-                        },
+                        arguments -> computeTimeDifference(
+                                readDifferenceOperand(call, arguments, 0, hasDateOperand),
+                                readDifferenceOperand(call, arguments, 1, hasDateOperand),
+                                arguments),
                         BYTES);
+    }
+
+    /** Returns the text of an operand of TIMEDIFF as MySQL reads it, or null if it is invalid. */
+    private static @Nullable String readDifferenceOperand(
+            FunctionCall call, Arguments arguments, int index, boolean hasDateOperand) {
+        String text = Conversions.decodeString(arguments.values()[index]);
+        TypeKind kind = call.getArgument(index).getKind();
+        if (kind.isTemporal() || arguments.context().usesVersion2Results()) {
+            return text;
+        }
+        BigDecimal number = kind.isNumeric() ? new BigDecimal(text) : null;
+        if (hasDateOperand) {
+            LocalDateTime date = parseDateWithoutTime(text, number);
+            return date == null ? text : date.toLocalDate().toString();
+        }
+        if (number != null) {
+            Duration time = Temporals.toTime(number, ZoneOffset.UTC);
+            if (time == null || time.abs().toSeconds() > Temporals.MAX_TIME.toSeconds()) {
+                arguments.context().reportInvalidData(Conversions.createTruncationError("time", number));
+                return null;
+            }
+        } else if (Temporals.startsWithDate(text) && !TemporalScanner.hasDateBeforeTime(text)) {
+            // The year of '2020-01-02' is the time 00:20:20.
+            arguments.context().reportInvalidData(Conversions.createTruncationError("time", Text.of(text)));
+            Duration time = Temporals.parseTimeBeforeText(text);
+            return time == null ? null : ValueFormat.format(time, ColumnType.MAX_TEMPORAL_SCALE, ZoneOffset.UTC);
+        }
+        return text;
+    }
+
+    /** @param number the value of {@code text} if the operand is numeric */
+    private static @Nullable LocalDateTime parseDateWithoutTime(String text, @Nullable BigDecimal number) {
+        if (number == null) {
+            return Temporals.hasTimeAfterDate(text) ? null : Temporals.parseDateTime(text);
+        }
+        return number.abs().compareTo(END_DATE_NUMBER) < 0
+                ? Temporals.toDateTime(number.longValue(), ZoneOffset.UTC)
+                : null;
+    }
+
+    private static @Nullable Duration computeTimeDifference(
+            @Nullable String left, @Nullable String right, Arguments arguments) {
+        if (left == null || right == null || Temporals.startsWithDate(left) != Temporals.startsWithDate(right)) {
+            return null;
+        }
+        EvaluationContext context = arguments.context();
+        boolean hasDate = Temporals.startsWithDate(left);
+        Duration end = parseElapsedTime(left, hasDate);
+        Duration start = parseElapsedTime(right, hasDate);
+        if (end == null || start == null) {
+            Temporals.refusePartialTime(arguments.values()[end == null ? 0 : 1]);
+            return null;
+        }
+        if (hasDate
+                && !context.usesVersion2Results()
+                && Temporals.hasTimeAfterDate(left) != Temporals.hasTimeAfterDate(right)) {
+            return null;
+        }
+        if (!hasDate && !context.usesVersion2Results()) {
+            end = ResultLimits.clampTime(end, context);
+            start = ResultLimits.clampTime(start, context);
+        }
+        return ResultLimits.clampTime(end.minus(start), context);
     }
 
     private static @Nullable Duration parseElapsedTime(String text, boolean hasDate) {

@@ -60,15 +60,13 @@ final class Subqueries {
             return hasVariableScale ? scalar.mapEvaluator(value -> new Evaluator.VariableScale(value, value)) : scalar;
         }
         Expression operand = binder.bindNode(in.operand());
-        Comparison comparison = Comparison.of(List.of(operand, column), "=");
         Expression item = plan.outputs().getFirst();
-        // MySQL replaces such a query by its item, to which the rules for a YEAR constant then apply.
-        boolean isYearConstant = operand.getKind() == TypeKind.YEAR
-                && constant
-                && item.constant()
-                && query.from() == null
-                && query.having() == null;
-        RowSource keys = plan.rows().projectRows(List.of(comparison.createKey(isYearConstant ? item : column)));
+        // MySQL replaces such a query by its item, to which the rules for a constant then apply.
+        boolean isConstantItem = constant && item.constant() && query.from() == null && query.having() == null;
+        Expression candidate = isConstantItem && Comparison.isBigintColumn(operand) ? item : column;
+        Comparison comparison = Comparison.of(List.of(operand, candidate), "=");
+        boolean isYearConstant = isConstantItem && operand.getKind() == TypeKind.YEAR;
+        RowSource keys = plan.rows().projectRows(List.of(comparison.createKey(isYearConstant ? item : candidate)));
         return KeySet.bindMembership(
                 comparison.createKey(operand),
                 createExpression(

@@ -206,6 +206,11 @@ final class Execution implements ExecutionContext, StatementContext {
     }
 
     @Override
+    public boolean isPreparedStatement() {
+        return invocation.source() != null;
+    }
+
+    @Override
     public List<@Nullable Object[]> getAdditionalRows() {
         return invocation.additionalRows();
     }
