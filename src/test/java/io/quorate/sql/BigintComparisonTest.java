@@ -46,9 +46,7 @@ class BigintComparisonTest extends EngineTestBase {
     }
 
     @ParameterizedTest
-    @CsvSource(
-            delimiter = ';',
-            textBlock = """
+    @CsvSource(delimiter = ';', textBlock = """
                     n IN (1.5e18, 2); 3
                     n IN (1.5e18, 2.0); 3
                     n IN (1.5e18, NULL); 3

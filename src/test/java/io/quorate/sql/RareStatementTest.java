@@ -73,10 +73,7 @@ class RareStatementTest extends EngineTestBase {
     }
 
     @ParameterizedTest
-    @CsvSource(
-            delimiter = ';',
-            quoteCharacter = '"',
-            textBlock = """
+    @CsvSource(delimiter = ';', quoteCharacter = '"', textBlock = """
                     tm, COALESCE(tm, dt); none
                     tm, IF(id = 1, tm, d); none
                     dt, COALESCE(tm, dt); -838:59:59

@@ -281,9 +281,7 @@ final class Predicates {
         boolean roundsColumn = comparison.domain() == Comparison.Domain.BIGINT
                 && call.arguments().size() > 2;
         return bindKeyMembership(
-                comparison.createKey(
-                        roundsColumn ? BigintRounding.ofList(call).roundOperand(operand) : operand),
-                keys);
+                comparison.createKey(roundsColumn ? BigintRounding.ofList(call).roundOperand(operand) : operand), keys);
     }
 
     private static Expression bindKeyMembership(Expression operandKey, List<Expression> keys) {
