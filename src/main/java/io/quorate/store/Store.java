@@ -321,6 +321,17 @@ public final class Store implements AutoCloseable {
         return callCurrentDatabase(database -> CheckpointWriter.createCheckpoint(database, target));
     }
 
+    /**
+     * Returns the applied index of a new checkpoint of this store. Marks the store as damaged if the checkpoint cannot be
+     * opened whole, because an open store never reads its MANIFEST again. Blocks.
+     */
+    public long verifyCheckpoint(StoreCheckpoint checkpoint) {
+        return callDatabase(_ -> {
+            ManifestVerifier.verifyManifest(checkpoint.directory());
+            return checkpoint.readAppliedIndex();
+        });
+    }
+
     /** Checks and prepares {@code source}, a durable copy of a checkpoint on the store's file system. Blocks. */
     public PreparedSnapshot prepareSnapshot(Path source) {
         return prepareSnapshot(source, options, cache, Generation::removeLocalState);

@@ -56,6 +56,7 @@ public final class BackupCreator {
     private final Path transferFile;
 
     private final Set<String> corruptSourceIds = new HashSet<>();
+    private final Set<String> failedSourceIds = new HashSet<>();
     private volatile Deadline sourceDeadline = Deadline.after(SOURCE_TIMEOUT);
 
     public BackupCreator(ClusterClient cluster, BackupRequest request) {
@@ -101,7 +102,8 @@ public final class BackupCreator {
                 download.findPartialTransfer()
                         .map(partial -> partial.source().name())
                         .orElse(null),
-                corruptSourceIds);
+                corruptSourceIds,
+                failedSourceIds);
     }
 
     private BackupManifest copyWithRetries(BackupSource firstSource, UUID transferId) {
@@ -125,6 +127,7 @@ public final class BackupCreator {
                             e);
                 }
                 request.diagnostics().accept("warning: " + error);
+                failedSourceIds.add(source.member().id());
                 source = selectSource();
             }
         }

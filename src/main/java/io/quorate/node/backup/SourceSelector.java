@@ -48,8 +48,8 @@ final class SourceSelector {
                 .findFirst();
     }
 
-    /** {@code resumedId} is the source of a partial copy. */
-    BackupSource selectSource(@Nullable String resumedId, Set<String> excludedIds) {
+    /** {@code resumedId} is the source of a partial copy. Among equal replicas, those in {@code failedIds} come last. */
+    BackupSource selectSource(@Nullable String resumedId, Set<String> excludedIds, Set<String> failedIds) {
         OptionalLong acknowledgedIndex = waitForAcknowledgedIndex();
         CheckReport report = acknowledgedIndex.isPresent() ? checkGroup() : null;
         Predicate<NodeStatus> isConfirmed = status -> report != null && report.isConfirmed(status.id());
@@ -60,6 +60,7 @@ final class SourceSelector {
                 .max(Comparator.comparing(isConfirmed::test)
                         .thenComparing(status -> status.id().equals(resumedId))
                         .thenComparing(status -> status.state() == NodeStatus.State.STREAMING)
+                        .thenComparing(status -> !failedIds.contains(status.id()))
                         .thenComparingLong(NodeStatus::appliedIndex))
                 .orElseThrow(() -> OperationException.ofRefusal("cannot back up group %s from %s: %s"
                         .formatted(

@@ -214,7 +214,7 @@ public final class SnapshotServer implements AutoCloseable {
             }
             Manifest manifest = new Manifest(
                     snapshotId,
-                    new StoreCheckpoint(incomplete).readAppliedIndex(),
+                    store.verifyCheckpoint(new StoreCheckpoint(incomplete)),
                     Directories.listChildren(incomplete).stream()
                             .map(SnapshotFile::describeFile)
                             .toList(),

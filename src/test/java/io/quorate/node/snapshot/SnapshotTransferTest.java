@@ -16,6 +16,7 @@ import io.quorate.store.Store;
 import io.quorate.store.StoreCheckpoint;
 import io.quorate.store.StoreOptions;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -111,6 +112,62 @@ class SnapshotTransferTest {
 
             waitUntil("the snapshot is installed", () -> target.getAppliedIndex() == SOURCE_INDEX);
         }
+    }
+
+    @Test
+    void marksSourceWithChangedManifestBitAsDamaged() throws IOException {
+        try (RandomAccessFile manifest = openSourceManifest()) {
+            manifest.seek(9);
+            int original = manifest.read();
+            manifest.seek(9);
+            manifest.write(original ^ 1);
+        }
+
+        assertSourceIsDamaged();
+    }
+
+    /** RocksDB skips the records after a zeroed header, and reports no corruption. */
+    @Test
+    void marksSourceWithZeroedManifestRecordAsDamaged() throws IOException {
+        try (RandomAccessFile manifest = openSourceManifest()) {
+            manifest.seek(manifest.length());
+            source.getApplier().skipEntry(SOURCE_INDEX + 1);
+            source.getApplier().writeBatch();
+            source.flush();
+            manifest.writeLong(0);
+        }
+
+        assertSourceIsDamaged();
+    }
+
+    @Test
+    void servesManifestWithRecordsOfSeveralBlocks() throws IOException {
+        source.getApplier().skipEntry(SOURCE_INDEX + 1);
+        source.getApplier().getBatch().putMetadata("z".repeat(100_000), new byte[1]);
+        source.getApplier().writeBatch();
+
+        Path copy = downloadSnapshot(SOURCE_INDEX + 1, () -> false);
+
+        assertThat(new StoreCheckpoint(copy).readAppliedIndex()).isEqualTo(SOURCE_INDEX + 1);
+        assertThat(source.isDamaged()).isFalse();
+        try (RandomAccessFile manifest = openSourceManifest()) {
+            assertThat(manifest.length()).isGreaterThan(100_000);
+        }
+    }
+
+    private RandomAccessFile openSourceManifest() throws IOException {
+        Path current = Directories.listRecursively(directory.resolve("source")).stream()
+                .filter(file -> file.toFile().getName().startsWith("MANIFEST-"))
+                .max(Path::compareTo)
+                .orElseThrow();
+        return new RandomAccessFile(current.toFile(), "rw");
+    }
+
+    private void assertSourceIsDamaged() {
+        assertThatThrownBy(() -> downloadSnapshot(source.getAppliedIndex(), () -> false))
+                .isInstanceOf(IOException.class)
+                .hasMessageContaining("MANIFEST-");
+        assertThat(source.isDamaged()).isTrue();
     }
 
     @Test
