@@ -149,6 +149,7 @@ public final class StoredMigrations implements EntryHandler, MigrationEnvironmen
     public void deleteMigration(String id) {
         applier.getBatch().deleteMetadata(KEY_PREFIX + id);
         applier.getBatch().deleteMetadata(ROLLOUT_KEY_PREFIX + id);
+        CounterHistory.deleteFormerCounter(id, applier.getBatch());
     }
 
     /** Writing the batch also makes every entry before a fence visible before the fence is. */
@@ -190,6 +191,7 @@ public final class StoredMigrations implements EntryHandler, MigrationEnvironmen
     @Override
     public long cutOver(Stage.Running stage) {
         MigrationPlan plan = stage.plan();
+        long formerCounter = store.getNextAutoIncrement(plan.source().id());
         long autoIncrement = stagesWrites ? plan.autoIncrement() : AutoIncrementStart.computeValue(store, plan);
         if (stagesWrites) {
             applier.replaceTableAndStageWrites(plan.target(), autoIncrement);
@@ -206,6 +208,13 @@ public final class StoredMigrations implements EntryHandler, MigrationEnvironmen
         }
         if (plan.hasRule(MigrationPlan.Rule.RESET_AUTO_INCREMENT)) {
             applier.resetAutoIncrement(plan.target().id(), autoIncrement);
+        }
+        if (getGroupVersion().isAtLeast(GroupVersion.V3) && CounterHistory.replacesCounter(plan)) {
+            stateMachine
+                    .getMigrations()
+                    .findQueueHead(plan.source().id())
+                    .ifPresent(migration ->
+                            CounterHistory.saveFormerCounter(migration.getId(), formerCounter, applier.getBatch()));
         }
         return applier.getCatalog().getSchemaVersion();
     }

@@ -2,6 +2,7 @@ package io.quorate.node.migration;
 
 import io.quorate.importer.ImportHost;
 import io.quorate.migration.BuildEstimate;
+import io.quorate.migration.CounterHistory;
 import io.quorate.migration.LocalBuilds;
 import io.quorate.migration.Migration;
 import io.quorate.migration.MigrationPlan;
@@ -156,7 +157,8 @@ final class MigrationPlanner {
         if (spec.revertedId() != null) {
             TableDefinition inverse = planInverse(spec.revertedId(), RowNumberColumn.removeFrom(source));
             checkConstraintNames(source, inverse);
-            return requireExactValues(new MigrationPlan(layoutVersion, source, inverse, 0));
+            MigrationPlan plan = requireExactValues(new MigrationPlan(layoutVersion, source, inverse, 0));
+            return CounterHistory.planCounter(store, migrations.get(), spec.revertedId(), plan);
         }
         if (!source.hasName(spec.database(), spec.table())) {
             throw new SqlException(

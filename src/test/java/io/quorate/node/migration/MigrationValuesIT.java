@@ -14,8 +14,11 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import java.util.concurrent.FutureTask;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Checks on real processes that a rewrite renumbers, mixes up, truncates and discards no value. */
 class MigrationValuesIT {
@@ -190,6 +193,65 @@ class MigrationValuesIT {
                         .error())
                 .contains("1264", "quantity");
         table.assertEqualsExpected();
+    }
+
+    /** The table has generated the ids 1 to 3, and holds only 1. {@code statements} follow the change. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            MODIFY id INT AUTO_INCREMENT, AUTO_INCREMENT = 2000 | DO 0                                      | 4
+            MODIFY id INT AUTO_INCREMENT, AUTO_INCREMENT = 2000 | INSERT INTO items VALUES (50, 1)          | 51
+            MODIFY id INT AUTO_INCREMENT, AUTO_INCREMENT = 2000 | INSERT INTO items SET n = 1; DELETE FROM items | 4
+            MODIFY id INT AUTO_INCREMENT, AUTO_INCREMENT = 100  | DO 0                                      | 100
+            MODIFY id INT AUTO_INCREMENT                        | ALTER TABLE items AUTO_INCREMENT = 2000   | 4
+            MODIFY id TINYINT, MODIFY n INT NOT NULL AUTO_INCREMENT | DO 0                                  | 4
+            MODIFY id INT AUTO_INCREMENT, AUTO_INCREMENT = 2000 | ALTER TABLE items AUTO_INCREMENT = 20; \
+                INSERT INTO items SET n = 1; DELETE FROM items; ALTER TABLE items AUTO_INCREMENT = 3000     | 21
+            MODIFY id INT AUTO_INCREMENT, AUTO_INCREMENT = 127  | INSERT INTO items (n) VALUES (1), (2); DELETE FROM items |
+            """)
+    void restoresCounterInRevertWithoutRepeatingAnId(String change, String statements, @Nullable String expectedId)
+            throws SQLException {
+        MigratingTable table = revertCounterChange(change, statements.split(";"));
+
+        if (expectedId == null) {
+            assertSqlError(1467, () -> generateId(table));
+        } else {
+            assertThat(generateId(table)).isEqualTo(expectedId);
+        }
+    }
+
+    @Test
+    void raisesCounterAgainInRevertOfRevert() throws SQLException {
+        MigratingTable table = revertCounterChange(
+                "MODIFY id INT AUTO_INCREMENT, AUTO_INCREMENT = 2000",
+                "INSERT INTO items SET n = 1",
+                "DELETE FROM items");
+        assertThat(generateId(table)).isEqualTo("4");
+
+        CLUSTER.runCommand("migration", "revert", table.getId() + "-revert", "--wait")
+                .assertExitCode(0);
+
+        assertThat(generateId(table)).isEqualTo("2001");
+    }
+
+    /** Runs {@code statements} between {@code change} and its revert. */
+    private static MigratingTable revertCounterChange(String change, String... statements) throws SQLException {
+        MigratingTable table = new MigratingTable(CLUSTER);
+        table.executeSql(
+                "DROP TABLE items",
+                "CREATE TABLE items (id TINYINT AUTO_INCREMENT PRIMARY KEY, n INT NOT NULL, KEY (n))",
+                "INSERT INTO items (n) VALUES (2000), (2000), (2000)",
+                "DELETE FROM items WHERE id > 1");
+        table.startMigration(change, "--wait");
+        table.executeSql(statements);
+        table.runControl("revert", "--wait").assertExitCode(0);
+        return table;
+    }
+
+    private static String generateId(MigratingTable table) throws SQLException {
+        table.executeSql("INSERT INTO items SET n = 0");
+        try (Connection connection = table.connectToPrimary()) {
+            return queryString(connection, "SELECT MAX(id) FROM items WHERE n = 0");
+        }
     }
 
     private static void failOverAndComplete(MigratingTable table) {
