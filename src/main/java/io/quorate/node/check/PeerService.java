@@ -34,8 +34,19 @@ final class PeerService<Q, R> {
             Class<R> responseType,
             Executor executor,
             BiFunction<NodeId, Q, R> handler) {
-        network = context.network();
-        localNode = context.replica().getNodeId();
+        this(context.network(), context.replica().getNodeId(), name, requestType, responseType, executor, handler);
+    }
+
+    PeerService(
+            PeerNetwork network,
+            NodeId localNode,
+            String name,
+            Class<Q> requestType,
+            Class<R> responseType,
+            Executor executor,
+            BiFunction<NodeId, Q, R> handler) {
+        this.network = network;
+        this.localNode = localNode;
         this.name = name;
         this.responseType = responseType;
         this.executor = executor;
@@ -75,9 +86,17 @@ final class PeerService<Q, R> {
         if (node.equals(localNode)) {
             return CompletableFuture.supplyAsync(() -> handler.apply(node, request), executor);
         }
-        return channels.computeIfAbsent(node, _ -> network.openRequestChannel(node, name))
+        return getChannel(node)
                 .sendRequest(CheckCodec.encodeValue(request))
                 .thenApplyAsync(response -> CheckCodec.decodeValue(response, responseType), Thread::startVirtualThread);
+    }
+
+    /** Replaces a channel that has failed since its last request, as at a restart of {@code node}. */
+    RequestChannel getChannel(NodeId node) {
+        return channels.compute(
+                node,
+                (_, channel) ->
+                        channel == null || channel.hasFailed() ? network.openRequestChannel(node, name) : channel);
     }
 
     void closeChannels() {

@@ -24,7 +24,7 @@ public final class RequestChannel implements AutoCloseable {
     private final NodeId peer;
     private final Queue<PendingRequest> pendingRequests = new ArrayDeque<>();
     private @Nullable PeerConnection connection;
-    private @Nullable IOException failure;
+    private volatile @Nullable IOException failure;
 
     RequestChannel(PeerNetwork network, NodeId peer) {
         this.network = network;
@@ -45,6 +45,11 @@ public final class RequestChannel implements AutoCloseable {
             }
         });
         return response;
+    }
+
+    /** Returns whether the connection has ended, so that every further request fails. */
+    public boolean hasFailed() {
+        return failure != null;
     }
 
     PeerConnection.Listener createListener() {
