@@ -13,7 +13,7 @@ A recovery that follows the other group's last use prevails.
 **Cost.** One more request to each node of such a group in each check, while both groups run.
 
 **Limits.** Without that event, the ranges and the recorded use decide, as for a [clock that is behind](bug-former-sole-member-stays-primary.md).
-That applies to a restore by an earlier release, and after 500 later events or the removal of the recovered node.
+That applies to a [restore by an earlier release](bug-earlier-release-restore-ranks-lower.md), and after 500 later events or the removal of the recovered node.
 
 **Rejected by reasoning.** The first promotion of a restore as its time: an abandoned restore can start at any later time. Reporting the event as use: that would also
 order two recoveries of earlier releases, whose later use is not recorded.

@@ -3,9 +3,12 @@ package io.quorate.cluster.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.cluster.Address;
+import io.quorate.testing.ExpectedFailure;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -82,6 +85,29 @@ class ReportedIdentityTest {
                         .map(NodeStatus::id))
                 .as(description)
                 .containsExactly(expectedIds.split(" "));
+    }
+
+    /** After the last use of n1, 6b45cd6 restored a backup to n2 and started it. The event is the one that it records. */
+    @Test
+    void retiresRecoveryForLaterRestoreByEarlierRelease() {
+        NodeStatus recovered = parsePrimary("2000001/n1/0/2000010");
+        NodeStatus restored = parsePrimary("1/n2");
+        GroupEvent promotion = new GroupEvent(
+                parseTime("2000020"),
+                "g1",
+                10,
+                GroupEvent.Type.PROMOTION,
+                "n2",
+                "no primary since n2 started",
+                null,
+                restored.epoch());
+
+        Optional<NodeStatus> successor = ReportedIdentity.findOutrankingPrimary(
+                recovered, List.of(recovered, restored), _ -> List.of(promotion));
+
+        ExpectedFailure.assertStillFails(
+                "bug-earlier-release-restore-ranks-lower",
+                () -> assertThat(successor).contains(restored));
     }
 
     private static NodeStatus parsePrimary(String group) {
