@@ -8,7 +8,7 @@ The node reported a lost transaction once, to whichever statement came next. For
 
 `LostTransaction` now keeps the loss pending until `ROLLBACK`, or until a statement that would continue or commit the
 transaction has failed with 1213. It classifies the parsed statement, so `/*! ROLLBACK */` counts too. Other statements
-fail only if they are the first, which keeps the documented 1213 of the next statement, and the status flags show an open
+fail only if they are the first ([with exceptions](bug-failover-leaves-row-limit.md)), which keeps the documented 1213 of the next statement, and the status flags show an open
 transaction meanwhile. The cost: a client that gets 1213 for a statement without a table, and retries without `ROLLBACK`,
 gets a second 1213. Failing every statement until `ROLLBACK` was rejected, because it blocks such a client forever.
 

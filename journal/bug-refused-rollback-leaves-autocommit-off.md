@@ -15,7 +15,6 @@ a comment of 2,000 bytes or another statement, or stood in a versioned comment. 
 **Cost.** Such a client must reconnect.
 
 **A node's other errors**, from reading the code. A short `ROLLBACK`, `SET` of a system variable, or `USE` reserves no memory and is not refused under overload (`TransactionEndTest`).
-The router repeats one that gets 1290 from a former primary. While a lost transaction is pending, `SET` and `USE` can get 1213, and the connection stays open
-with its earlier settings. That error reports the transaction, so pools avoid it by their `ROLLBACK`. Closing the connection would break the retry of a client that commits with `SET autocommit = 1`.
+The router repeats one that gets 1290 from a former primary. Error 1213 after a failover had the same effect on [`SET autocommit = 1`](bug-failover-leaves-autocommit-off.md) and [other settings](bug-failover-leaves-row-limit.md).
 
 **Tests.** `PendingRequestTest`, `RelaySessionTest.endsSessionWhoseResetIsAbandoned` and `RouterGroupsIT.refusesOnlyGroupWithoutMajorityAndResumesOnSameConnection`.

@@ -14,7 +14,7 @@ SQLAlchemy also does after a later statement of the block, although its `ROLLBAC
 | Deadlock | Only the credit commits | As MySQL | As MySQL |
 
 **Fix.** A failed `SAVEPOINT` leaves the loss pending. A `ROLLBACK TO SAVEPOINT` that follows the 1213 of a failover or schema change makes it pending again, because it shows
-that the client considers the transaction open. `ROLLBACK`, `BEGIN` and `SET autocommit` then succeed and discard it. A retry that sends no `ROLLBACK TO SAVEPOINT` is unaffected.
+that the client considers the transaction open. In both cases `ROLLBACK`, `BEGIN` and `SET autocommit` then succeed and discard it. A retry that sends no `ROLLBACK TO SAVEPOINT` is unaffected.
 So is a block that no table access precedes, except after a failover, since the new primary does not know the savepoints.
 
 **Cost.** After a failed `SAVEPOINT` or `ROLLBACK TO SAVEPOINT`, a retry without `ROLLBACK` can get 1213 once more. If it begins with `SAVEPOINT`, it fails until the client sends `ROLLBACK`

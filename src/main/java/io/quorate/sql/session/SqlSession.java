@@ -46,6 +46,9 @@ final class SqlSession implements Session {
     boolean committedImplicitly;
     boolean earlierOutcomeUnknown;
 
+    /** Whether the last SET autocommit failed to enable it. A pool hands such a connection out as if it had succeeded. */
+    boolean autocommitResetFailed;
+
     /** 0 in a direct session. */
     long routerSessionId;
 
@@ -498,6 +501,7 @@ final class SqlSession implements Session {
         releaseResources();
         lostTransaction.setPending(false);
         lostTransaction.setAborted(false);
+        autocommitResetFailed = false;
         state.setSettings(initialSettings);
 
         previousRowCount = 0;

@@ -43,6 +43,14 @@ final class StatementExecutor {
             throw new SqlException(
                     ErrorCode.WRITE_REFUSED, "A change of primary has ended the session's table locks; reconnect");
         }
+        if (session.autocommitResetFailed
+                && !session.isInTransaction()
+                && TransactionRole.classifyStatement(execution) == TransactionRole.CONTINUES) {
+            session.options.closeConnection().run();
+            throw new SqlException(
+                    ErrorCode.WRITE_REFUSED,
+                    "The statement was not executed, because SET autocommit = 1 failed on this connection; reconnect");
+        }
         checkConvertible();
         return switch (execution.getStatement()) {
             case Statement.DataStatement statement ->
@@ -177,15 +185,32 @@ final class StatementExecutor {
                 throw SqlException.unsupported("SET GLOBAL");
             }
         }
+        SqlException loss = session.lostTransaction.reportLoss(execution);
+        if (loss != null) {
+            session.autocommitResetFailed |= enablesAutocommit;
+            throw loss;
+        }
         sessionVariableNames.forEach(transactions::clearNextCharacteristic);
         if (nextIsolation != null || nextReadOnly != null) {
             transactions.setNextCharacteristics(new Statement.SetNextTransaction(nextIsolation, nextReadOnly));
         }
         if (enablesAutocommit) {
-            execution.commitImplicitly();
+            commitForAutocommit();
         }
         userAssignments.forEach(Runnable::run);
         session.state.setSettings(settings);
+        session.autocommitResetFailed &= !sessionVariableNames.contains("autocommit");
+    }
+
+    private void commitForAutocommit() {
+        try {
+            execution.commitImplicitly();
+        } catch (SqlException e) {
+            // After these two errors, MySQL keeps the connection with autocommit off too.
+            session.autocommitResetFailed |=
+                    e.getCode() != ErrorCode.LOCK_WAIT_TIMEOUT && e.getCode() != ErrorCode.QUERY_INTERRUPTED;
+            throw e;
+        }
     }
 
     /** Returns the action that assigns the current value of {@code node} to the user variable {@code name}. */

@@ -146,13 +146,15 @@ final class StatementRunner {
             if (session.earlierOutcomeUnknown) {
                 checkCannotHaveCommitted(execution);
             }
-            SqlException loss = preparation == null ? session.lostTransaction.reportLoss(execution) : null;
+            // SET reports the loss once it has evaluated its values.
+            boolean isSet = execution.getStatement() instanceof Statement.SetVariables;
+            SqlException loss = preparation == null && !isSet ? session.lostTransaction.reportLoss(execution) : null;
             if (loss != null) {
                 // Unlike after a deadlock, the statement must not run again.
                 endAttempt(loss, true);
                 return Outcome.ofError(loss);
             }
-            if (execution.getStatement() instanceof Statement.SetVariables) {
+            if (isSet) {
                 // SET holds all its values until it has evaluated the last.
                 memory.openScope();
             }

@@ -21,7 +21,7 @@ final class StatementStateCodec {
         Boolean readOnly = next == null ? null : next.readOnly();
         ByteWriter writer = new ByteWriter(EXPECTED_BYTES);
         writer.writeByte(FORMAT_VERSION);
-        writer.writeBoolean(session.transactions.holdsSessionLocks());
+        writer.writeBoolean(session.transactions.holdsSessionLocks() || session.autocommitResetFailed);
         writer.writeString(next == null ? "" : requireNonNullElse(next.isolation(), ""));
         writer.writeBoolean(readOnly != null);
         if (readOnly != null) {
@@ -39,7 +39,7 @@ final class StatementStateCodec {
         if (reader.readBoolean()) {
             throw new SqlException(
                     ErrorCode.QUERY_INTERRUPTED,
-                    "The connection is closed, because its table locks ended when the router lost its node; reconnect");
+                    "The connection is closed, because its table locks ended when the router lost its node, or its SET autocommit = 1 had failed; reconnect");
         }
         String isolation = reader.readString();
         session.transactions.setNextCharacteristics(new Statement.SetNextTransaction(
