@@ -85,6 +85,7 @@ final class LostTransaction {
     }
 
     private static boolean releasesLock(Node expression) {
-        return expression.containsNode(node -> node instanceof Node.Call call && RELEASE_FUNCTIONS.contains(call.name()));
+        return expression.containsNode(
+                node -> node instanceof Node.Call call && RELEASE_FUNCTIONS.contains(call.name()));
     }
 }
