@@ -4,6 +4,7 @@
 
 **Symptom.** With 40,000 rows rewritten twice a second, two of three runs of `group check` exited with 4 at their timeout of 30 s. `backup create` needs the same check.
 Neither reports a wrong result. Pause the migrations, or use `--allow-unconfirmed`.
+From reading, the pass of a repair waits for such a table too, and its nodes stay out of service meanwhile.
 
 **Cause.** Each step compares key ranges at a new log index, and a cut-over deletes the keyspaces of the plan. The table's comparison then starts again,
 so it must fit between two cut-overs.

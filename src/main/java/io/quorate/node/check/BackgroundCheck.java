@@ -2,12 +2,12 @@ package io.quorate.node.check;
 
 import io.quorate.cluster.Deadline;
 import io.quorate.cluster.admin.check.CheckApi;
-import io.quorate.cluster.admin.check.ScanPosition;
 import io.quorate.sql.CommitService;
 import io.quorate.store.GroupVersion;
+import io.quorate.store.catalog.Catalog;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
@@ -40,6 +40,10 @@ final class BackgroundCheck {
     private FirstRangeScan firstRanges = new FirstRangeScan(System::nanoTime);
     private long epoch = CommitService.NO_EPOCH;
     private PassProgress progress = PassProgress.INITIAL;
+
+    /** The indexes at the last step or plan, which give the table of a keyspace that has been deleted since. */
+    private Map<Long, CheckedIndex> previousIndexes = Map.of();
+
     private Deadline nextStep = Deadline.after(START_DELAY);
     private Deadline nextSave = Deadline.after(SAVE_INTERVAL);
 
@@ -61,6 +65,7 @@ final class BackgroundCheck {
         if (writableEpoch != epoch) {
             epoch = writableEpoch;
             progress = CheckState.readState(context.store()).progress();
+            previousIndexes = CheckedIndex.listIndexes(context.store().getCatalog());
             firstRanges = new FirstRangeScan(System::nanoTime);
             nextStep = Deadline.after(START_DELAY);
         }
@@ -131,17 +136,14 @@ final class BackgroundCheck {
 
     private void startPass() {
         long logIndex = context.store().getAppliedIndex();
+        previousIndexes = CheckedIndex.listIndexes(context.store().getCatalog());
         progress = progress.startPass(runner.planPass(), logIndex, context.listMembers(_ -> true));
     }
 
     private CheckApi.StepResult runStep(Set<String> requiredNodes) {
-        List<ScanPosition> positions = progress.pass().listNextPositions();
-        CheckApi.StepResult result = runner.runStep(new CheckApi.StepRequest(positions, false), requiredNodes);
-        Set<Long> keyspaceIds =
-                CheckedIndex.listIndexes(context.store().getCatalog()).keySet();
+        CheckApi.StepResult result = runner.runStep(catalog -> prepareStep(catalog, requiredNodes), requiredNodes);
         // The rows of a rewritten table are in keyspaces that this pass does not read.
-        boolean isPlanCurrent = positions.stream().allMatch(position -> keyspaceIds.contains(position.keyspaceId()));
-        PassProgress next = (isPlanCurrent ? progress : progress.discardCoverage())
+        PassProgress next = (Objects.equals(result.keyspaceSkipped(), false) ? progress : progress.discardCoverage())
                 .excludeUnquarantined(result, arbiter::fetchDamage)
                 .recordStep(result);
         if (next.pass().isFinished() || nextSave.isExpired()) {
@@ -150,5 +152,15 @@ final class BackgroundCheck {
         }
         progress = next;
         return result;
+    }
+
+    private CheckApi.StepRequest prepareStep(Catalog catalog, Set<String> requiredNodes) {
+        Map<Long, CheckedIndex> indexes = CheckedIndex.listIndexes(catalog);
+        // A paced pass would never end if one large table were rewritten more often than it is compared.
+        if (!requiredNodes.isEmpty()) {
+            progress = progress.replaceDeletedKeyspaces(previousIndexes, indexes);
+        }
+        previousIndexes = indexes;
+        return new CheckApi.StepRequest(progress.pass().listNextPositions(), false);
     }
 }

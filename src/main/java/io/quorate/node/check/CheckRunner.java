@@ -11,6 +11,7 @@ import io.quorate.replication.ReplicationStatus;
 import io.quorate.sql.CommitService;
 import io.quorate.store.GroupVersion;
 import io.quorate.store.ReadView;
+import io.quorate.store.catalog.Catalog;
 import io.quorate.store.payload.CheckEntry;
 import java.time.Duration;
 import java.util.Map;
@@ -20,6 +21,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -59,6 +61,11 @@ final class CheckRunner {
     }
 
     CheckApi.StepResult runStep(CheckApi.StepRequest request, Set<String> requiredNodes) {
+        return runStep(_ -> request, requiredNodes);
+    }
+
+    /** {@code requestFactory} gets the catalog of the step's log index, on the calling thread. */
+    CheckApi.StepResult runStep(Function<Catalog, CheckApi.StepRequest> requestFactory, Set<String> requiredNodes) {
         lock.lock();
         try {
             long epoch = requireEpoch();
@@ -69,7 +76,9 @@ final class CheckRunner {
             CheckState state = CheckState.readState(context.store());
             CheckStep step = new CheckStep(
                     context, server, externalOpenGuard, viewId, view.getAppliedIndex(), state, requiredNodes);
-            CheckApi.StepResult result = step.compareRanges(request, view.getCatalog(), listUnreachableNodes());
+            Catalog catalog = view.getCatalog();
+            CheckApi.StepResult result =
+                    step.compareRanges(requestFactory.apply(catalog), catalog, listUnreachableNodes());
             Map<String, String> quarantineReasons = step.decideQuarantines(arbiter::fetchDamage);
             if (!step.getOpenFindings().equals(state.openFindings())) {
                 commitState(epoch, state.withFindings(step.getOpenFindings()));
