@@ -57,6 +57,20 @@ class StoredYearUpgradeTest extends EngineTestBase {
     }
 
     @Test
+    void keepsDateInOldIntegerColumnAfterUpgradeAndReload() {
+        first.executeAll(
+                "CREATE TABLE u (d DATE, n INT AS (d), m INT AS (COALESCE(d)), CHECK (d IS NOT NULL OR n IN (1 / 0, 2.0)))");
+        engine.raiseGroupVersion();
+        first.executeAll("INSERT INTO u (d) VALUES ('2024-01-31')");
+        assertThat(first.execute("SELECT n, m FROM u")).isEqualTo("20240131|20240131");
+
+        String definition = readDefinition();
+        first.executeAll("DROP TABLE u", definition, "INSERT INTO u (d) VALUES ('2024-01-31')");
+
+        assertThat(first.execute("SELECT n, m FROM u")).isEqualTo("20240131|20240131");
+    }
+
+    @Test
     void rejectsNegativeDifferenceInNewTable() {
         engine.raiseGroupVersion();
         first.executeAll("CREATE TABLE u (d DATE, n INT AS (YEAR(d) - 2000))");

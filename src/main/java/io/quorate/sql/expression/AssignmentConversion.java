@@ -1,6 +1,7 @@
 package io.quorate.sql.expression;
 
 import io.quorate.schema.CharacterSet;
+import io.quorate.schema.Collation;
 import io.quorate.schema.ColumnType;
 import io.quorate.schema.TypeKind;
 
@@ -8,15 +9,32 @@ import io.quorate.schema.TypeKind;
 public final class AssignmentConversion {
     private AssignmentConversion() {}
 
-    /** Converts the {@code output} of a query, which its rows have at {@code position}. */
-    public static Expression convertOutput(Expression output, int position, ColumnType target) {
+    /**
+     * Converts the {@code output} of a query, which its rows have at {@code position}.
+     *
+     * @param mayUseTemporaryTable whether MySQL may copy the output from the column of a temporary table
+     */
+    public static Expression convertOutput(
+            Expression output, int position, ColumnType target, boolean mayUseTemporaryTable) {
         Evaluator value = new Evaluator.ColumnValue(position);
         boolean isConvertedJson =
                 output.getKind() == TypeKind.JSON && output.evaluator() instanceof Evaluator.Converted;
-        return convertSource(output.withEvaluator(isConvertedJson ? new Evaluator.Converted(value) : value), target);
+        Expression source = output.withEvaluator(isConvertedJson ? new Evaluator.Converted(value) : value);
+        if (!convertsTemporalToNumber(output, target)) {
+            return convertSource(source, target);
+        }
+        boolean isAggregate = output.isColumn() && !output.isTableColumn();
+        if (isAggregate || isSelected(output)) {
+            return convertSource(
+                    mayUseTemporaryTable ? source : source.mapEvaluator(Evaluator.SelectedAlternative::new), target);
+        }
+        return copiesColumn(output) ? convertSource(source, target) : source;
     }
 
     public static Expression convertSource(Expression source, ColumnType target) {
+        if (convertsTemporalToNumber(source, target)) {
+            return convertTemporalForNumericColumn(source, target);
+        }
         if (target.kind().isNumeric() && source.coercibility() == Coercibility.HEXADECIMAL) {
             return Conversions.toNumber(source);
         }
@@ -30,5 +48,43 @@ public final class AssignmentConversion {
                         || (source.getKind().isBitOrYear() && !target.kind().isNumeric())
                 ? Conversions.toStringOf(source, target.collation())
                 : source;
+    }
+
+    /** Returns {@code scalar}, a subquery that MySQL replaces by its temporal {@code item}, marked to be assigned like that. */
+    public static Expression markSubquery(Expression scalar, Expression item, boolean selectsColumn) {
+        if (selectsColumn) {
+            return scalar.mapEvaluator(Evaluator.ColumnCopy::new);
+        }
+        return isSelected(item) ? scalar.mapEvaluator(Evaluator.SelectedAlternative::new) : scalar;
+    }
+
+    private static boolean copiesColumn(Expression source) {
+        return source.isColumn() || source.evaluator() instanceof Evaluator.ColumnCopy;
+    }
+
+    private static boolean isSelected(Expression source) {
+        return source.evaluator() instanceof Evaluator.Converted
+                || source.evaluator() instanceof Evaluator.SelectedAlternative;
+    }
+
+    private static boolean convertsTemporalToNumber(Expression source, ColumnType target) {
+        return source.getKind().isTemporal()
+                && target.kind().isNumeric()
+                && !target.kind().isBitOrYear();
+    }
+
+    /** MySQL copies a DATE column to an integer as a DATETIME, and stores a selected date or time as its text. */
+    private static Expression convertTemporalForNumericColumn(Expression source, ColumnType target) {
+        boolean isSelected = isSelected(source);
+        boolean copiesDate = copiesColumn(source)
+                && source.getKind() == TypeKind.DATE
+                && target.kind().isInteger();
+        if (!isSelected && !copiesDate) {
+            return source;
+        }
+        Expression converted =
+                isSelected ? Conversions.toStringOf(source, Collation.DEFAULT) : Conversions.toDateTime(source);
+        return source.withEvaluator(
+                (row, context) -> (context.usesVersion2Results() ? source : converted).evaluate(row, context));
     }
 }

@@ -182,9 +182,7 @@ public record Comparison(Domain domain, Collation collation, String operation, i
     }
 
     public static boolean isBigintColumn(Expression operand) {
-        return operand.getKind() == TypeKind.BIGINT
-                && operand.evaluator() instanceof Evaluator.ColumnValue column
-                && !column.isAggregate();
+        return operand.getKind() == TypeKind.BIGINT && operand.isTableColumn();
     }
 
     /** Returns whether MySQL compares {@code numbers} with a string constant exactly, and not as doubles. */

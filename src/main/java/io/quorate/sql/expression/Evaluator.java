@@ -64,6 +64,12 @@ public interface Evaluator {
     /** Selects among temporal values of several kinds; {@code text} shows the selected one in its own kind. */
     record SelectedTemporal(@Override Evaluator delegate, Evaluator text) implements Delegating {}
 
+    /** Selects among temporal values without changing their numeric values. */
+    record SelectedAlternative(@Override Evaluator delegate) implements Delegating {}
+
+    /** Returns the values of a temporal column, as {@code (SELECT column)} does. */
+    record ColumnCopy(@Override Evaluator delegate) implements Delegating {}
+
     /** Computes a string from literals alone, which MySQL converts to another character set before it reads a row. */
     record ConstantString(@Override Evaluator delegate, Object value) implements Delegating {}
 

@@ -68,6 +68,11 @@ public record Expression(
         return evaluator instanceof Evaluator.ColumnValue;
     }
 
+    /** Like {@link #isColumn}, but false for the result of an aggregate function. */
+    public boolean isTableColumn() {
+        return evaluator instanceof Evaluator.ColumnValue column && !column.isAggregate();
+    }
+
     public boolean isNullLiteral() {
         return coercibility == Coercibility.IGNORABLE;
     }

@@ -176,6 +176,8 @@ public final class ValueAccounting {
                 new Evaluator.Converted(new Evaluator.SelectedTemporal(wrapper.apply(delegate), wrapper.apply(text)));
             case Evaluator.Converted(Evaluator delegate, boolean selectsTemporalLiteral) ->
                 new Evaluator.Converted(wrapper.apply(delegate), selectsTemporalLiteral);
+            case Evaluator.SelectedAlternative(Evaluator delegate) ->
+                new Evaluator.SelectedAlternative(wrapper.apply(delegate));
             case Evaluator.Product(Evaluator delegate) -> new Evaluator.Product(wrapper.apply(delegate));
             case Evaluator.VariableScale(Evaluator delegate, Evaluator output) ->
                 new Evaluator.VariableScale(wrapper.apply(delegate), wrapper.apply(output));

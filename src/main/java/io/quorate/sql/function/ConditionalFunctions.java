@@ -174,10 +174,14 @@ final class ConditionalFunctions {
             return new Evaluator.Converted(new Evaluator.SelectedTemporal(evaluator, text));
         }
         return keepsNumericValues && type.kind() != TypeKind.JSON
-                ? evaluator
+                ? markTemporalAlternative(type, evaluator)
                 : new Evaluator.Converted(
                         evaluator,
                         type.kind().isString() && alternatives.stream().anyMatch(Conversions::isTemporalLiteral));
+    }
+
+    private static Evaluator markTemporalAlternative(ColumnType type, Evaluator evaluator) {
+        return type.kind().isTemporal() ? new Evaluator.SelectedAlternative(evaluator) : evaluator;
     }
 
     private static Expression bindElement(FunctionCall call) {
@@ -271,7 +275,7 @@ final class ConditionalFunctions {
         }
         List<Expression> alternatives = convertAll(call.arguments(), type);
         Expression sortKey = SortKeys.createKey(Expression.ofColumn(type, true, 0));
-        return call.createResult(type, (row, context) -> {
+        Evaluator extremum = (row, context) -> {
             Object best = null;
             Object bestKey = null;
             for (Expression alternative : alternatives) {
@@ -286,7 +290,8 @@ final class ConditionalFunctions {
                 }
             }
             return best;
-        });
+        };
+        return call.createResult(type, markTemporalAlternative(type, extremum));
     }
 
     private static List<Expression> convertAll(List<Expression> alternatives, ColumnType type) {

@@ -4,6 +4,7 @@ import io.quorate.schema.ColumnType;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.TypeKind;
+import io.quorate.sql.expression.AssignmentConversion;
 import io.quorate.sql.expression.Binding;
 import io.quorate.sql.expression.Coercibility;
 import io.quorate.sql.expression.Comparison;
@@ -53,6 +54,12 @@ final class Subqueries {
             Expression scalar = createExpression(column.type(), constant, plan.rows(), 2, Subqueries::getOnlyValue);
             if (isHexadecimal) {
                 return scalar.withCoercibility(Coercibility.HEXADECIMAL);
+            }
+            if (column.getKind().isTemporal() && query.from() == null) {
+                return AssignmentConversion.markSubquery(
+                        scalar,
+                        plan.outputs().getFirst(),
+                        query.items().getFirst().expression() instanceof Node.ColumnName);
             }
             // MySQL replaces a query without a table by its item, so a decimal variable keeps its own scale.
             boolean hasVariableScale =

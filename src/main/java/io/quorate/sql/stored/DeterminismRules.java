@@ -31,6 +31,9 @@ record DeterminismRules(TableDefinition table, ConversionVersion version) {
     /** Limits the product of the lengths of the subject and of the recursive part, and so the depth of the stack. */
     private static final int MAX_MATCH_DEPTH = 4096;
 
+    private static final Set<ErrorCode> CONSTANT_ERRORS = Set.of(
+            ErrorCode.TRUNCATED_INCORRECT_VALUE, ErrorCode.DIVISION_BY_ZERO, ErrorCode.EXPRESSION_OUT_OF_RANGE);
+
     /** Also throws every error that binding {@code syntax} gives. */
     void checkExpression(Node syntax) {
         try {
@@ -62,7 +65,7 @@ record DeterminismRules(TableDefinition table, ConversionVersion version) {
                 }
             }
             if ((function.equals("IN") || COMPARISONS.contains(function)) && version.isAtLeast(ConversionVersion.V3)) {
-                checkConstantStrings(function, node.getChildren());
+                checkConstantOperands(function, node.getChildren());
             }
             if (function.equals("REGEXP_LIKE")) {
                 checkRegularExpression(
@@ -82,40 +85,56 @@ record DeterminismRules(TableDefinition table, ConversionVersion version) {
         }
     }
 
-    /** MySQL converts a list with one type of comparison, and a string beside a BIGINT, before it reads a row. */
-    private void checkConstantStrings(String function, List<Node> operands) {
+    /** MySQL converts a list with one type of comparison, and a constant beside a BIGINT, before it reads a row. */
+    private void checkConstantOperands(String function, List<Node> operands) {
         List<Expression> bound = operands.stream()
                 .map(node -> TableExpressions.bindSyntax(node, table, version))
-                .toList();
-        List<Expression> strings = bound.stream()
-                .filter(value -> value.constant() && value.getKind().isString())
                 .toList();
         Expression subject = bound.size() == 2 && bound.getFirst().constant() ? bound.getLast() : bound.getFirst();
         boolean isUniformList = function.equals("IN")
                 && bound.size() > 2
+                && bound.stream().skip(1).allMatch(Expression::constant)
                 && bound.stream()
-                        .skip(1)
-                        .allMatch(value -> value.constant()
-                                && (subject.getKind().isFloatingPoint()
-                                        || !value.getKind().isExactNumeric()));
+                                .skip(1)
+                                .filter(value -> !value.isNullLiteral())
+                                .map(value -> findComparedKind(subject, value))
+                                .distinct()
+                                .count()
+                        == 1;
         boolean comparesBigint = subject.isColumn()
                 && subject.getKind() == TypeKind.BIGINT
                 && (bound.size() == 2 || function.equals("BETWEEN"));
         if (!isUniformList && !comparesBigint) {
             return;
         }
-        for (Expression candidate : strings) {
+        List<Expression> candidates = bound.stream()
+                .skip(isUniformList && !subject.getKind().isString() ? 1 : 0)
+                .filter(Expression::constant)
+                .toList();
+        for (Expression candidate : candidates) {
             try {
-                Comparison.of(List.of(subject, candidate), function)
-                        .convertOperand(candidate)
+                (candidate.getKind().isString()
+                                ? Comparison.of(List.of(subject, candidate), function)
+                                        .convertOperand(candidate)
+                                : candidate)
                         .evaluate(BoundedContext.createSingleUse(version));
             } catch (SqlException e) {
                 // Any other error belongs to the write that evaluates the comparison.
-                if (e.getCode() == ErrorCode.TRUNCATED_INCORRECT_VALUE) {
+                if (CONSTANT_ERRORS.contains(e.getCode())) {
                     throw e;
                 }
             }
         }
+    }
+
+    /** Returns the kind in which MySQL's IN compares two values. It counts a date or time as a string. */
+    private static TypeKind findComparedKind(Expression subject, Expression candidate) {
+        TypeKind left = subject.getKind();
+        TypeKind right = candidate.getKind();
+        if (left.isExactNumeric() && right.isExactNumeric()) {
+            return left.isInteger() && right.isInteger() ? TypeKind.BIGINT : TypeKind.DECIMAL;
+        }
+        return left.isNumeric() || right.isNumeric() ? TypeKind.DOUBLE : TypeKind.VARCHAR;
     }
 
     private void checkRegularExpression(Node subject, Node pattern) {

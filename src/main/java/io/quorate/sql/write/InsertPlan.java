@@ -15,6 +15,7 @@ import io.quorate.sql.plan.QueryPlanner;
 import io.quorate.sql.plan.Scope;
 import io.quorate.sql.syntax.Node;
 import io.quorate.sql.syntax.Statement;
+import io.quorate.sql.syntax.TableSource;
 import io.quorate.sql.transaction.RowLocker;
 import io.quorate.sql.transaction.TableLayout;
 import io.quorate.sql.transaction.TableWrites;
@@ -65,7 +66,7 @@ public record InsertPlan(
                     .mapToObj(index -> ColumnAssignment.bindValue(scope, positions[index], values.get(index), binder))
                     .toList());
         }
-        QueryPlan query = statement.query() == null ? null : planQuery(statement.query(), planning, scope, positions);
+        QueryPlan query = statement.query() == null ? null : planQuery(statement.query(), planning, table, scope, positions);
         return new InsertPlan(
                 table,
                 positions,
@@ -78,14 +79,19 @@ public record InsertPlan(
     }
 
     private static QueryPlan planQuery(
-            Statement.Select query, PlanningContext planning, Scope targets, int[] positions) {
+            Statement.Select query, PlanningContext planning, TableLayout table, Scope targets, int[] positions) {
         QueryPlan plan = QueryPlanner.planInsertSource(query, planning);
         checkValueCount(plan.outputs().size(), positions.length, 0);
+        boolean mayUseTemporaryTable = query.distinct()
+                || !query.groupBy().isEmpty()
+                || (query.from() instanceof TableSource.Named source
+                        && source.name().equals(table.getDefinition().name()));
         List<Expression> values = IntStream.range(0, positions.length)
                 .mapToObj(index -> AssignmentConversion.convertOutput(
                         plan.outputs().get(index),
                         index,
-                        targets.bindColumn(positions[index]).type()))
+                        targets.bindColumn(positions[index]).type(),
+                        mayUseTemporaryTable))
                 .toList();
         return new QueryPlan(plan.columns(), plan.rows().projectRows(values), values, plan.access());
     }
