@@ -23,17 +23,18 @@ Models that tested the SQL engine left these as [leads](leads-sql-and-import.md)
 | `(SELECT 5 LIMIT 0)` | 5 | NULL | MySQL ignores the limit. |
 | A zero date in `IN` or `BETWEEN` of a `CHECK` | Refuses the definition, or the row | Compares it as the lowest date | Earlier releases accept it, and their dumps must load. |
 | `time_column = '1 3'` | Finds neither 00:00:01 nor 27:00:00 | Error 1235 | The parser of 6b45cd6 reads 27:00:00, so its answer was wrong. |
-| `INSERT ... SELECT ... WHERE d < 'abc'` | Error 1292 | Error 1525, as for the query alone | Applying strict mode to all of planning could fail on constants that MySQL never evaluates. |
 
 **Tests.** `literal-operands.sql` and `invalid-dates.sql` in `RecordedStatementTest`, the table `short_labels` of `combinations.sql` in `StatementDifferentialIT`,
 and `StoredYearUpgradeTest.reloadsComparisonWithZeroDate`.
 
-## Regressions and open cases
+## Regressions and later cases
 
 A model that tested these fixes found two regressions:
 
 - `d IN (30,000 dates, column)` was planned in quadratic time, because `checkDateList` scanned all arguments for each candidate. It now scans only for a whole list. `DateListPlanningTest` bounds the time.
 - `y IN (SELECT 0x14)` missed the `YEAR` 2020, as `(SELECT 20)` already did. Both now get error 1235, like `y = 20` (`RareStatementTest.refusesTwoDigitYearInSubquery`).
 
-**Open.** `y = (@v := 1)` misses 2001, because `Comparison` checks only constants for two-digit years, and an assignment is none. No fix was attempted.
-The expected failures are `comparesYearWithAssignedTwoDigitYear` and, for the error code of `INSERT ... SELECT` above, `reportsInvalidDateOfInsertSelectAsInvalidData`.
+Two older differences were found with them:
+
+- `y = (@v := 1)` missed 2001, because an assignment is no constant here, but is one in MySQL. `AssignedYears` adds the century (`comparesYearWithAssignedTwoDigitYear`).
+- `INSERT ... SELECT ... WHERE d < 'abc'` got error 1525 instead of 1292, because planning is not strict. A strict write now replaces that code (`reportsInvalidDateOfInsertSelectAsInvalidData`).

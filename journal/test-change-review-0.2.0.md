@@ -182,3 +182,4 @@ Recorded by their author. No assertion changed: `GroupViewBuilder` and `Reported
 ## Expected failures of SQL expressions
 
 Recorded by their author. `BigintComparisonTest.roundsNoColumnForConstantSubquery` and `RareStatementTest.computesNoDifferenceOfNumbersBeyondTimeRange` lost their `ExpectedFailure` wrappers, and assert the same values.
+So did `RareStatementTest.comparesYearWithAssignedTwoDigitYear` and `reportsInvalidDateOfInsertSelectAsInvalidData`, which also assert more cases.

@@ -133,20 +133,23 @@ class RareStatementTest extends EngineTestBase {
     void comparesYearWithAssignedTwoDigitYear() {
         engine.raiseGroupVersion();
         first.executeAll("CREATE TABLE u (y YEAR)", "INSERT INTO u VALUES (2001)");
-        String reply = first.execute("SELECT y = (@v := 1) FROM u");
 
-        ExpectedFailure.assertStillFails(
-                "bug-literals-and-invalid-dates", () -> assertThat(reply).isEqualTo("1"));
+        assertThat(first.execute("SELECT y = (@v := 1) FROM u")).isEqualTo("1");
+        assertThat(first.execute("SELECT @v, (@w := 70) < y, y BETWEEN (@w := 2) AND 2010, y IN (@w := 1) FROM u"))
+                .isEqualTo("1|1|0|1");
+        assertThat(first.execute("SELECT y IN (@w := 1, 2020), y + 0 = (@w := 1) FROM u"))
+                .isEqualTo("0|0");
     }
 
     @Test
     void reportsInvalidDateOfInsertSelectAsInvalidData() {
         engine.raiseGroupVersion();
         first.executeAll("CREATE TABLE u (id INT PRIMARY KEY, d DATE)", "INSERT INTO u VALUES (1, '2020-01-02')");
-        String reply = first.execute("INSERT INTO t (n) SELECT id FROM u WHERE d < 'abc'");
 
-        ExpectedFailure.assertStillFails(
-                "bug-literals-and-invalid-dates", () -> assertThat(reply).isEqualTo("error 1292"));
+        assertThat(first.execute("INSERT INTO t (n) SELECT id FROM u WHERE d < 'abc'"))
+                .isEqualTo("error 1292");
+        assertThat(first.execute("INSERT IGNORE INTO t (n) SELECT id FROM u WHERE d < 'abc'"))
+                .isEqualTo("error 1525");
     }
 
     @Test

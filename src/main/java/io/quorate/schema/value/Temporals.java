@@ -206,7 +206,7 @@ public final class Temporals {
     }
 
     /** Returns the year from 1970 to 2069 that ends with {@code twoDigitYear}. */
-    static int addCentury(int twoDigitYear) {
+    public static int addCentury(int twoDigitYear) {
         return twoDigitYear + (twoDigitYear < 70 ? 2000 : 1900);
     }
 

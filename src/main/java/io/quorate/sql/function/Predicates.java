@@ -40,7 +40,7 @@ final class Predicates {
         registry.define(">=", 2, call -> bindComparison(call, false, true, true));
         registry.define("<=>", 2, Predicates::bindNullSafeEquality);
         registry.define("BETWEEN", 3, Predicates::bindBetween);
-        registry.define("IN", 2, FunctionRegistry.UNLIMITED, Predicates::bindIn);
+        registry.define("IN", 2, FunctionRegistry.UNLIMITED, call -> bindIn(AssignedYears.convertOperands(call)));
         registry.define("AND", 1, FunctionRegistry.UNLIMITED, call -> bindConnective(call, call.arguments(), false));
         registry.define("OR", 1, FunctionRegistry.UNLIMITED, call -> bindConnective(call, call.arguments(), true));
         registry.define(
@@ -85,7 +85,7 @@ final class Predicates {
             return JsonOperands.createKeys(call);
         }
         Comparison comparison = Comparison.of(call.arguments(), call.getName());
-        Stream<Expression> operands = call.arguments().stream();
+        Stream<Expression> operands = AssignedYears.convertOperands(call).arguments().stream();
         if (comparison.domain() == Comparison.Domain.BIGINT && call.getName().equals("BETWEEN")) {
             operands = operands.map(BigintRounding.ofList(call)::roundOperand);
         }

@@ -1,6 +1,8 @@
 package io.quorate.sql.session;
 
 import io.quorate.schema.Collation;
+import io.quorate.schema.ErrorCode;
+import io.quorate.schema.SqlException;
 import io.quorate.sql.SqlMode;
 import io.quorate.sql.expression.Binding;
 import io.quorate.sql.expression.EvaluationContext;
@@ -114,12 +116,7 @@ final class CachedStatement {
         }
         long previousBytes = memory.getAttemptBytes();
         PlanningContext planning = execution.createPlanningContext(catalog);
-        Plan plan = switch (statement) {
-            case Statement.Select select -> QueryPlanner.planQuery(select, planning);
-            case Statement.Insert insert -> InsertPlan.of(insert, planning);
-            case Statement.Update update -> new UpdatePlan(update, planning);
-            case Statement.Delete delete -> new DeletePlan(delete, planning);
-        };
+        Plan plan = createPlan(statement, planning, execution);
         Variant added = new Variant(
                 plan,
                 memory.getAttemptBytes() - previousBytes,
@@ -131,6 +128,24 @@ final class CachedStatement {
                 planning.binding().getLiteralChecks());
         execution.session.services.statements.addPlan(this, added);
         return added.getCheckedPlan(execution);
+    }
+
+    private static Plan createPlan(Statement.DataStatement statement, PlanningContext planning, Execution execution) {
+        try {
+            return switch (statement) {
+                case Statement.Select select -> QueryPlanner.planQuery(select, planning);
+                case Statement.Insert insert -> InsertPlan.of(insert, planning);
+                case Statement.Update update -> new UpdatePlan(update, planning);
+                case Statement.Delete delete -> new DeletePlan(delete, planning);
+            };
+        } catch (SqlException e) {
+            // Planning is not strict, and a strict write fails on the warning that precedes this error.
+            boolean failsOnWarning = e.getCode() == ErrorCode.INCORRECT_VALUE
+                    && !(statement instanceof Statement.Select)
+                    && !DataStatementExecutor.hasIgnore(statement)
+                    && execution.isStrictMode();
+            throw failsOnWarning ? new SqlException(ErrorCode.TRUNCATED_INCORRECT_VALUE, e.getMessage(), e) : e;
+        }
     }
 
     /** Called under the monitor of the {@link StatementCache}. */
