@@ -18,9 +18,7 @@ class ConversionErrorTest extends EngineTestBase {
     }
 
     @ParameterizedTest
-    @CsvSource(
-            delimiter = ';',
-            textBlock = """
+    @CsvSource(delimiter = ';', textBlock = """
                     n = d; error 1264; 20|20
                     b = d; ok 1; 20|20240131000000
                     b = (SELECT d); ok 1; 20|20240131000000
@@ -48,10 +46,7 @@ class ConversionErrorTest extends EngineTestBase {
     }
 
     @ParameterizedTest
-    @CsvSource(
-            delimiter = ';',
-            quoteCharacter = '"',
-            textBlock = """
+    @CsvSource(delimiter = ';', quoteCharacter = '"', textBlock = """
                     n IN (CAST('20x' AS SIGNED), 2); error 1292
                     b = CAST('20x' AS SIGNED); error 1292
                     n IN (1 / 0, 2.0); error 1365

@@ -22,13 +22,14 @@ final class AssignedYears {
         if (!isYearColumn(operands.get(columnIndex))
                 || (call.getName().equals("IN") && operands.size() > 2)
                 || !IntStream.range(0, operands.size())
-                        .allMatch(index ->
-                                index == columnIndex || operands.get(index).constant() || isAssignedNumber(call, index))) {
+                        .allMatch(index -> index == columnIndex
+                                || operands.get(index).constant()
+                                || isAssignedNumber(call, index))) {
             return call;
         }
         List<Expression> converted = IntStream.range(0, operands.size())
-                .mapToObj(index ->
-                        isAssignedNumber(call, index) ? addCentury(operands.get(index)) : operands.get(index))
+                .mapToObj(
+                        index -> isAssignedNumber(call, index) ? addCentury(operands.get(index)) : operands.get(index))
                 .toList();
         return new FunctionCall(call.syntax(), converted, call.binding());
     }

@@ -31,8 +31,8 @@ record DeterminismRules(TableDefinition table, ConversionVersion version) {
     /** Limits the product of the lengths of the subject and of the recursive part, and so the depth of the stack. */
     private static final int MAX_MATCH_DEPTH = 4096;
 
-    private static final Set<ErrorCode> CONSTANT_ERRORS = Set.of(
-            ErrorCode.TRUNCATED_INCORRECT_VALUE, ErrorCode.DIVISION_BY_ZERO, ErrorCode.EXPRESSION_OUT_OF_RANGE);
+    private static final Set<ErrorCode> CONSTANT_ERRORS =
+            Set.of(ErrorCode.TRUNCATED_INCORRECT_VALUE, ErrorCode.DIVISION_BY_ZERO, ErrorCode.EXPRESSION_OUT_OF_RANGE);
 
     /** Also throws every error that binding {@code syntax} gives. */
     void checkExpression(Node syntax) {

@@ -66,7 +66,8 @@ public record InsertPlan(
                     .mapToObj(index -> ColumnAssignment.bindValue(scope, positions[index], values.get(index), binder))
                     .toList());
         }
-        QueryPlan query = statement.query() == null ? null : planQuery(statement.query(), planning, table, scope, positions);
+        QueryPlan query =
+                statement.query() == null ? null : planQuery(statement.query(), planning, table, scope, positions);
         return new InsertPlan(
                 table,
                 positions,
