@@ -177,9 +177,22 @@ final class PendingRequest {
         };
     }
 
+    boolean onlyDisablesAutocommit() {
+        return command.getType() == Command.QUERY
+                && statementOffset == 0
+                && StatementScanner.isAutocommitOff(command.payload(), 1);
+    }
+
     /** Returns whether an attempt ended without an answer. */
     boolean hasUnknownOutcome() {
         return attemptCount > refusedAttemptCount;
+    }
+
+    /** Returns an OK packet whose status has autocommit off. */
+    byte[] encodeAutocommitOff() {
+        PacketWriter out = new PacketWriter().setSequenceId(command.nextSequenceId());
+        Responses.writeOk(out, new Responses.Status(0, 0), 0, 0, "");
+        return out.drainBytes();
     }
 
     byte[] encodeError(SqlException error) {

@@ -65,6 +65,9 @@ final class RouterSession implements CommandHandler, NodeStream.Listener {
     private @Nullable PendingRequest request;
     private @Nullable NodeStream node;
 
+    /** The refusal of a SET autocommit = 0 that was answered with success. It ends the session at the next command. */
+    private @Nullable SqlException deferredRefusal;
+
     /** The route of {@code node} once it has attached the session. KILL reads it from other event loops. */
     private volatile @Nullable Route attachedRoute;
 
@@ -139,6 +142,11 @@ final class RouterSession implements CommandHandler, NodeStream.Listener {
     @Override
     public void handleCommand(Packet command) {
         router.metrics().commands().inc();
+        if (deferredRefusal != null) {
+            client.closeWithError(deferredRefusal);
+            close();
+            return;
+        }
         request = new PendingRequest(
                 command,
                 0,
@@ -459,11 +467,16 @@ final class RouterSession implements CommandHandler, NodeStream.Listener {
         SqlException error = hasUnknownOutcome()
                 ? createUnknownOutcomeError(message)
                 : new SqlException(ErrorCode.WRITE_REFUSED, "The request was not executed, because " + message);
-        if (request != null && request.canBeDropped() && !hasUnknownOutcome() && !state.holdsResources()) {
+        if (request != null
+                && (request.canBeDropped() || request.onlyDisablesAutocommit())
+                && !hasUnknownOutcome()
+                && !state.holdsResources()) {
+            // Django reconnects after a failure in a transaction, but not after one of the statement that begins it.
+            deferredRefusal = request.onlyDisablesAutocommit() ? error : null;
             releasePrimaryReadPermit();
             idleSinceNanos = System.nanoTime();
             scheduleIdleAttachment();
-            finishRequest(request.encodeError(error));
+            finishRequest(deferredRefusal == null ? request.encodeError(error) : request.encodeAutocommitOff());
         } else {
             client.closeWithError(error);
             close();

@@ -14,6 +14,8 @@ import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import java.net.InetAddress;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sessions of groups whose monitors are not started, so that every request is held. */
 class HeldRequestsTest {
@@ -44,7 +46,36 @@ class HeldRequestsTest {
         assertThat(router.metrics().holds().getLongValue()).isEqualTo(2);
     }
 
+    /** Django reconnects after a failure in a transaction, but not after one of the statement that begins it. */
+    @ParameterizedTest
+    @ValueSource(strings = {"SET AUTOCOMMIT = 0", "/* driver */ set autocommit=0"})
+    void refusesCommandThatFollowsDisablingOfAutocommit(String query) {
+        GroupMonitor group = new GroupMonitor("g1", router, null);
+        sendLargeQuery(group);
+
+        EmbeddedClient client = sendLargeQuery(group, query);
+        assertThat(client.pollPacket().getType()).isEqualTo(Responses.OK);
+        client.sendBytes(TestPackets.encodePacket(TestPackets.createQuery("DELETE FROM t").payload()));
+
+        assertThat(Responses.readError(client.pollPacket()).getCode()).isEqualTo(ErrorCode.WRITE_REFUSED);
+        assertThat(router.metrics().holds().getLongValue()).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"SET autocommit = 1", "SET autocommit = 0 + 1", "SET autocommit = 0; DELETE FROM t"})
+    void refusesOtherAssignmentAtOnce(String query) {
+        GroupMonitor group = new GroupMonitor("g1", router, null);
+        sendLargeQuery(group);
+
+        assertThat(Responses.readError(sendLargeQuery(group, query).pollPacket()).getCode())
+                .isEqualTo(ErrorCode.WRITE_REFUSED);
+    }
+
     private EmbeddedClient sendLargeQuery(GroupMonitor group) {
+        return sendLargeQuery(group, "");
+    }
+
+    private EmbeddedClient sendLargeQuery(GroupMonitor group, String query) {
         EmbeddedClient client = new EmbeddedClient(
                 InetAddress.getLoopbackAddress(),
                 limits,
@@ -52,7 +83,7 @@ class HeldRequestsTest {
                         acceptWithoutNode(handshake, new RouterSession(router, group, handshake, login, proof, true)));
         client.sendLogin("user", "password", "");
         client.sendBytes(TestPackets.encodePacket(
-                TestPackets.createQuery(" ".repeat(REQUEST_MEMORY_BYTES / 3)).payload()));
+                TestPackets.createQuery(" ".repeat(REQUEST_MEMORY_BYTES / 3) + query).payload()));
         return client;
     }
 

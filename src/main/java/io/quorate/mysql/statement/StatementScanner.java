@@ -17,6 +17,7 @@ public final class StatementScanner {
     private static final Pattern KILL =
             Pattern.compile("KILL\\s+(?:(?:QUERY|CONNECTION)\\s+)?(\\d{1,18})\\b", Pattern.CASE_INSENSITIVE);
     private static final Pattern SESSION_RESET = Pattern.compile("(?:ROLLBACK|SET|USE)\\b", Pattern.CASE_INSENSITIVE);
+    private static final Pattern AUTOCOMMIT_OFF = Pattern.compile("SET\\s+autocommit\\s*=\\s*0", Pattern.CASE_INSENSITIVE);
     private static final Pattern INTRODUCER =
             Pattern.compile("\\b(?:_(?:binary|latin1|ascii|utf8(?:mb[34])?)\\s*['\"]|N')\\z", Pattern.CASE_INSENSITIVE);
 
@@ -70,6 +71,14 @@ public final class StatementScanner {
             }
         }
         return false;
+    }
+
+    /** Returns whether the text from {@code offset} to its end is SET autocommit = 0, as drivers send it. */
+    public static boolean isAutocommitOff(byte[] text, int offset) {
+        int start = skipToFirstWord(text, offset);
+        return start < text.length
+                && text.length - start <= CLASSIFIED_PREFIX_BYTES
+                && AUTOCOMMIT_OFF.matcher(decodePrefix(text, start)).matches();
     }
 
     /**
