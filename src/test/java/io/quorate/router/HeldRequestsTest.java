@@ -55,7 +55,8 @@ class HeldRequestsTest {
 
         EmbeddedClient client = sendLargeQuery(group, query);
         assertThat(client.pollPacket().getType()).isEqualTo(Responses.OK);
-        client.sendBytes(TestPackets.encodePacket(TestPackets.createQuery("DELETE FROM t").payload()));
+        client.sendBytes(TestPackets.encodePacket(
+                TestPackets.createQuery("DELETE FROM t").payload()));
 
         assertThat(Responses.readError(client.pollPacket()).getCode()).isEqualTo(ErrorCode.WRITE_REFUSED);
         assertThat(router.metrics().holds().getLongValue()).isEqualTo(1);
@@ -67,7 +68,8 @@ class HeldRequestsTest {
         GroupMonitor group = new GroupMonitor("g1", router, null);
         sendLargeQuery(group);
 
-        assertThat(Responses.readError(sendLargeQuery(group, query).pollPacket()).getCode())
+        assertThat(Responses.readError(sendLargeQuery(group, query).pollPacket())
+                        .getCode())
                 .isEqualTo(ErrorCode.WRITE_REFUSED);
     }
 
@@ -82,8 +84,8 @@ class HeldRequestsTest {
                 (handshake, login, proof) ->
                         acceptWithoutNode(handshake, new RouterSession(router, group, handshake, login, proof, true)));
         client.sendLogin("user", "password", "");
-        client.sendBytes(TestPackets.encodePacket(
-                TestPackets.createQuery(" ".repeat(REQUEST_MEMORY_BYTES / 3) + query).payload()));
+        client.sendBytes(TestPackets.encodePacket(TestPackets.createQuery(" ".repeat(REQUEST_MEMORY_BYTES / 3) + query)
+                .payload()));
         return client;
     }
 

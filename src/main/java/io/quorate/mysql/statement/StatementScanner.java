@@ -17,7 +17,8 @@ public final class StatementScanner {
     private static final Pattern KILL =
             Pattern.compile("KILL\\s+(?:(?:QUERY|CONNECTION)\\s+)?(\\d{1,18})\\b", Pattern.CASE_INSENSITIVE);
     private static final Pattern SESSION_RESET = Pattern.compile("(?:ROLLBACK|SET|USE)\\b", Pattern.CASE_INSENSITIVE);
-    private static final Pattern AUTOCOMMIT_OFF = Pattern.compile("SET\\s+autocommit\\s*=\\s*0", Pattern.CASE_INSENSITIVE);
+    private static final Pattern AUTOCOMMIT_OFF =
+            Pattern.compile("SET\\s+autocommit\\s*=\\s*0", Pattern.CASE_INSENSITIVE);
     private static final Pattern INTRODUCER =
             Pattern.compile("\\b(?:_(?:binary|latin1|ascii|utf8(?:mb[34])?)\\s*['\"]|N')\\z", Pattern.CASE_INSENSITIVE);
 
