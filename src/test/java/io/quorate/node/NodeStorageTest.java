@@ -23,6 +23,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Opens data directories with a subdirectory on another file system, or of another node. */
 class NodeStorageTest {
+    private static final StorageOwner OWNER = new StorageOwner(new UUID(0, 1), "n1");
+
     @TempDir
     private Path root;
 
@@ -105,9 +107,8 @@ class NodeStorageTest {
     void keepsTablesThatWereExchangedForOneStart(long clusterNumber, String nodeId, @TempDir Path otherRoot)
             throws IOException {
         StorageOwner otherOwner = new StorageOwner(new UUID(0, clusterNumber), nodeId);
-        openStorage(otherRoot, otherOwner).close();
         createTables(root);
-        createTables(otherRoot);
+        createTables(otherRoot, otherOwner);
         swapTables(otherRoot);
         List<Path> expectedFiles = Directories.listRecursively(root);
         Throwable failure = catchThrowable(() -> openStorage().close());
@@ -168,7 +169,11 @@ class NodeStorageTest {
     }
 
     private void createTables(Path dataDirectory) throws IOException {
-        openStorage(dataDirectory).close();
+        createTables(dataDirectory, OWNER);
+    }
+
+    private void createTables(Path dataDirectory, StorageOwner owner) throws IOException {
+        openStorage(dataDirectory, owner).close();
         try (StoreFixture fixture = new StoreFixture(dataDirectory.resolve("tables"))) {
             fixture.getStore().flush();
         }
@@ -204,7 +209,7 @@ class NodeStorageTest {
     }
 
     private NodeStorage openStorage(Path dataDirectory) throws IOException {
-        return openStorage(dataDirectory, new StorageOwner(new UUID(0, 1), "n1"));
+        return openStorage(dataDirectory, OWNER);
     }
 
     private NodeStorage openStorage(Path dataDirectory, StorageOwner owner) throws IOException {

@@ -99,6 +99,10 @@ class ReleasedDataIT {
         cluster.executeSql(GROUP, "DELETE FROM shop.orders WHERE id % " + DELETED_ID_INTERVAL + " = 0");
         assertThat(queryColumn("SELECT amount FROM shop.orders WHERE id = 1")).containsExactly("1.25");
         cluster.getProcess(NODE).kill();
+        // The archive is opened in a cluster with another id.
+        Directories.listRecursively(getDataDirectory()).stream()
+                .filter(path -> path.toFile().getName().startsWith("storage-id-"))
+                .forEach(Directories::deleteRecursively);
 
         Path archive = ARCHIVE_DIRECTORY.resolve(System.getProperty(RELEASE_PROPERTY) + ".zip");
         try (FileSystem files = FileSystems.newFileSystem(archive, Map.of("create", true))) {
