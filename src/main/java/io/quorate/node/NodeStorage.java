@@ -42,7 +42,7 @@ public final class NodeStorage implements AutoCloseable {
         this.directory = directory;
         directory.checkLinks();
         StorageIdFiles idFiles = new StorageIdFiles(directory);
-        idFiles.checkOwners();
+        idFiles.checkOwners(owner);
         lockFile = directory.acquireLock();
         Path witnessPath = DiskWitness.preparePath(witnessDirectory);
         boolean small = profile == MemoryProfile.SMALL;

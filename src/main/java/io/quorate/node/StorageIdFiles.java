@@ -19,8 +19,8 @@ record StorageIdFiles(DataDirectory directory) {
     private static final Logger LOG = LoggerFactory.getLogger(StorageIdFiles.class);
     private static final String NAME_PREFIX = "storage-id-";
 
-    /** Throws if the directories have different owners. Earlier releases write no id, so a missing one is accepted. */
-    void checkOwners() throws IOException {
+    /** Throws unless both directories belong to {@code owner}. Earlier releases write no id, so a missing one is accepted. */
+    void checkOwners(StorageOwner owner) throws IOException {
         List<String> logOwners = listOwners(directory.getLogDirectory());
         List<String> tablesOwners = listOwners(directory.getTablesDirectory());
         if (!logOwners.isEmpty() && !logOwners.containsAll(tablesOwners)) {
@@ -32,6 +32,23 @@ record StorageIdFiles(DataDirectory directory) {
                                     String.join(", ", logOwners),
                                     String.join(", ", tablesOwners)));
         }
+        requireOwner(directory.getLogDirectory(), owner);
+        requireOwner(directory.getTablesDirectory(), owner);
+    }
+
+    private static void requireOwner(Path parent, StorageOwner owner) throws IOException {
+        String expectedOwner = formatOwner(owner);
+        for (String actualOwner : listOwners(parent)) {
+            if (!actualOwner.equals(expectedOwner)) {
+                throw new IOException(
+                        "%s belongs to %s, expected %s (NODE@CLUSTER); mount this node's own volumes, or move the directory away. If it is meant for this node, delete the %s* files in log/ and tables/"
+                                .formatted(parent, actualOwner, expectedOwner, NAME_PREFIX));
+            }
+        }
+    }
+
+    private static String formatOwner(StorageOwner owner) {
+        return owner.nodeId() + "@" + owner.clusterId();
     }
 
     /** Returns false if either directory has no id, because earlier releases write none. */
@@ -51,7 +68,7 @@ record StorageIdFiles(DataDirectory directory) {
         try {
             List<String> logNames = listNames(directory.getLogDirectory());
             String name = logNames.isEmpty()
-                    ? NAME_PREFIX + owner.nodeId() + "@" + owner.clusterId() + "." + UUID.randomUUID()
+                    ? NAME_PREFIX + formatOwner(owner) + "." + UUID.randomUUID()
                     : logNames.getFirst();
             // A new id reaches the log last, so that no crash leaves two different ids.
             replaceFiles(directory.getTablesDirectory(), name);

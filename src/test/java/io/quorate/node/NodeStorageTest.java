@@ -125,6 +125,31 @@ class NodeStorageTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"1, n2, true", "2, n1, true", "1, n2, false", "2, n1, false"})
+    void refusesDirectoryOfOtherOwner(long clusterNumber, String nodeId, boolean hasLog) throws IOException {
+        StorageOwner otherOwner = new StorageOwner(new UUID(0, clusterNumber), nodeId);
+        createTables(root, otherOwner);
+        if (!hasLog) {
+            Directories.deleteRecursively(root.resolve("log"));
+        }
+        List<Path> expectedFiles = Directories.listRecursively(root);
+
+        assertThatThrownBy(() -> openStorage().close())
+                .hasMessageContaining("belongs to " + nodeId + "@" + otherOwner.clusterId());
+        assertThat(Directories.listRecursively(root)).containsExactlyInAnyOrderElementsOf(expectedFiles);
+    }
+
+    @Test
+    void opensDirectoryOfOtherOwnerAfterItsIdsAreDeleted() throws IOException {
+        createTables(root, new StorageOwner(new UUID(0, 2), "n1"));
+
+        listStorageIdFiles(root).forEach(Directories::deleteRecursively);
+
+        assertThat(readAppliedIndex()).isEqualTo(1);
+        assertThat(readAppliedIndex()).as("the next start").isEqualTo(1);
+    }
+
+    @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void keepsQuarantinedTablesWhenTheirLogReturns(boolean hasTablesVolume) throws IOException {
         if (hasTablesVolume) {
