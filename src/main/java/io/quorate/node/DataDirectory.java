@@ -12,6 +12,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.UUID;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -89,6 +90,17 @@ public record DataDirectory(Path root) {
         moveToQuarantine(directory, Path.of(name), directory.resolve(QUARANTINE_NAME, name));
     }
 
+    /** As {@link #quarantine}, but replaces nothing: an earlier copy may be the only one with the group's rows. */
+    void quarantineAsNewCopy(Path directory) throws IOException {
+        Path name = root.relativize(directory);
+        if (Files.exists(root.resolve(QUARANTINE_NAME).resolve(name))
+                || Files.exists(directory.resolve(QUARANTINE_NAME))) {
+            quarantineUnderName(directory, name + "." + UUID.randomUUID());
+        } else {
+            quarantine(directory);
+        }
+    }
+
     private void moveToQuarantine(Path directory, Path name, Path targetOnOwnVolume) throws IOException {
         List<Path> content = listContent(directory);
         if (content.isEmpty()) {
@@ -128,6 +140,14 @@ public record DataDirectory(Path root) {
             return true;
         } catch (FileSystemException _) {
             return false;
+        }
+    }
+
+    /** Throws for the empty mount point of a missing log volume, which usually belongs to another user. */
+    void checkLogWritable() throws IOException {
+        Path log = getLogDirectory();
+        if (Files.exists(log) && !Files.isWritable(log)) {
+            throw new IOException(log + " is not writable; mount its volume, or correct its owner and mode");
         }
     }
 

@@ -51,12 +51,15 @@ public final class NodeStorage implements AutoCloseable {
                 witnessPath,
                 small ? LogSettings.SMALL : LogSettings.STANDARD,
                 FileOpener.DEFAULT);
-        if (!LogFiles.hasState(location)) {
+        boolean hasState = LogFiles.hasState(location);
+        if (!hasState) {
+            directory.checkLogWritable();
             // Nothing says which group the remaining files belong to.
-            directory.quarantine(directory.getTablesDirectory());
+            directory.quarantineAsNewCopy(directory.getTablesDirectory());
             directory.quarantine(directory.getLogDirectory());
         }
-        Store intactStore = openIntactStore(directory, storeOptions);
+        // New tables are created after the log's state, so that repeated failed starts quarantine no further copies.
+        Store intactStore = hasState ? openIntactStore(directory, storeOptions) : null;
         // The open has shown that no other node uses the tables. Empty ones fit any log.
         boolean hasForeignTables = idFiles.hasForeignTables();
         if (intactStore != null && intactStore.getAppliedIndex() > 0 && hasForeignTables) {

@@ -168,6 +168,24 @@ class NodeStorageTest {
                 .exists();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsQuarantinedTablesWhenTheLogIsMissingAgain(boolean hasTablesVolume) throws IOException {
+        if (hasTablesVolume) {
+            Files.createSymbolicLink(root.resolve("tables"), otherDisk);
+        }
+        createTables(root);
+        String storageId = readStorageId(root);
+
+        for (int startCount = 0; startCount < 3; startCount++) {
+            Directories.deleteRecursively(root.resolve("log"));
+            assertThat(readAppliedIndex()).isZero();
+        }
+
+        assertThat(root.resolve(hasTablesVolume ? "tables/quarantine" : "quarantine/tables", storageId))
+                .exists();
+    }
+
     @Test
     void replacesNoQuarantinedCopyWithEmptyTables(@TempDir Path otherRoot) throws IOException {
         openStorage().close();
