@@ -41,11 +41,11 @@ public record DataDirectory(Path root) {
         return getTablesFileSystemRoot().resolve("snapshot-incoming");
     }
 
-    /** A snapshot is installed with a rename, which cannot cross file systems. */
+    /** A snapshot is installed with a rename, which cannot cross mounts. */
     private Path getTablesFileSystemRoot() {
         Path tables = getTablesDirectory();
         try {
-            return Files.exists(tables) && !Files.getFileStore(tables).equals(Files.getFileStore(root)) ? tables : root;
+            return Files.exists(tables) && !Directories.isSameMount(root, tables) ? tables : root;
         } catch (IOException e) {
             throw new UncheckedIOException("cannot find the file system of " + tables, e);
         }

@@ -3,10 +3,14 @@ package io.quorate.platform;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.AtomicMoveNotSupportedException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.Stream;
 
 /** Directory operations. Methods that declare no {@link IOException} throw {@link UncheckedIOException}. */
@@ -45,6 +49,21 @@ public final class Directories {
             }
         } catch (IOException e) {
             throw new UncheckedIOException("cannot delete " + root + ": " + e, e);
+        }
+    }
+
+    /** Returns whether a rename or a hard link can cross between the existing directories {@code first} and {@code second}. */
+    public static boolean isSameMount(Path first, Path second) throws IOException {
+        if (!Files.getFileStore(first).equals(Files.getFileStore(second))) {
+            return false;
+        }
+        // A bind mount has the file store of its source. Linux compares the mounts before it looks up the file.
+        String missingName = "missing-" + UUID.randomUUID();
+        try {
+            Files.move(first.resolve(missingName), second.resolve(missingName), StandardCopyOption.ATOMIC_MOVE);
+            return true;
+        } catch (FileSystemException e) {
+            return !(e instanceof AtomicMoveNotSupportedException);
         }
     }
 

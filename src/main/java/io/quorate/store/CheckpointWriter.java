@@ -67,7 +67,7 @@ final class CheckpointWriter {
         try {
             Files.createLink(target, source);
         } catch (FileSystemException e) {
-            if (Files.getFileStore(source).equals(Files.getFileStore(requireNonNull(target.getParent())))) {
+            if (Directories.isSameMount(requireNonNull(source.getParent()), requireNonNull(target.getParent()))) {
                 throw e;
             }
             truncateAndSync(Files.copy(source, target), Long.MAX_VALUE);
