@@ -36,9 +36,9 @@ public final class Coordinator implements AutoCloseable {
     /** Starts the coordinator {@code config}. */
     public Coordinator(
             ClusterConfig cluster, Credentials credentials, CoordinatorConfig config, TableResolver tableResolver) {
-        client = new ClusterClient(credentials);
-        tls = TlsContexts.open(credentials, config);
         ClusterFileWatcher clusterFile = new ClusterFileWatcher(cluster);
+        client = new ClusterClient(credentials, () -> clusterFile.readConfig().groups());
+        tls = TlsContexts.open(credentials, config);
         FleetMonitor monitor = new FleetMonitor(clusterFile, client);
         store = new SqlRolloutStore(clusterFile, client, credentials);
         RolloutService rollouts = new RolloutService(

@@ -55,7 +55,7 @@ final class GroupDirectory {
 
     private GroupMonitor startMonitor(GroupConfig group) {
         GroupMonitor monitor = new GroupMonitor(group.name(), router, monitorLoops.next());
-        monitor.start(group);
+        monitor.start(group, () -> cluster.groups());
         return monitor;
     }
 }

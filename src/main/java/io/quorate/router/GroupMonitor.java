@@ -14,11 +14,13 @@ import io.quorate.mysql.relay.RelayMessage.NodeState;
 import io.quorate.mysql.server.MemoryPool;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -52,6 +54,7 @@ final class GroupMonitor {
     private final MemoryPool heldMemory;
     private Map<String, String> memberDescriptors = Map.of();
     private Map<String, String> clusterFileDescriptors = Map.of();
+    private Supplier<List<GroupConfig>> clusterGroups = List::of;
     private boolean primaryPublished;
     private volatile RoutingTable table = RoutingTable.createEmpty();
 
@@ -65,8 +68,11 @@ final class GroupMonitor {
 
     /**
      * Starts watching. The nodes of {@code clusterFileGroup} are used until a node reports the replicated membership.
+     *
+     * @param groups supplies all groups of the cluster file, to recognize a node that reports another one
      */
-    void start(GroupConfig clusterFileGroup) {
+    void start(GroupConfig clusterFileGroup, Supplier<List<GroupConfig>> groups) {
+        clusterGroups = groups;
         resetMembers(clusterFileGroup);
         long intervalNanos = NodeState.INTERVAL.toNanos();
         var _ = eventLoop.scheduleWithFixedDelay(this::handleTick, intervalNanos, intervalNanos, TimeUnit.NANOSECONDS);
@@ -260,6 +266,11 @@ final class GroupMonitor {
             disconnectedNodeIds.remove(member.id());
             failureLogged = false;
             firstAttemptEnded = true;
+            if (GroupConfig.findOtherGroup(name, reported.members().keySet(), memberDescriptors.keySet(), clusterGroups)
+                    .isPresent()) {
+                state.removeReport(member.id());
+                return;
+            }
             if (!isMember()) {
                 if (!replacesMembers(reported)) {
                     return;

@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -34,11 +35,19 @@ public final class ClusterClient implements AutoCloseable {
     private static final Duration NO_MAJORITY_TIMEOUT = Duration.ofSeconds(3);
 
     private final AdminClient adminClient;
+    private final Supplier<List<GroupConfig>> clusterGroups;
     private final Map<String, List<GroupMember>> knownMembers = new ConcurrentHashMap<>();
     private final Map<String, Address> knownPrimaries = new ConcurrentHashMap<>();
 
+    /** For a caller that knows one group. */
     public ClusterClient(Credentials credentials) {
+        this(credentials, List::of);
+    }
+
+    /** @param clusterGroups supplies all groups of the cluster file, to recognize a node that reports another one */
+    public ClusterClient(Credentials credentials, Supplier<List<GroupConfig>> clusterGroups) {
         adminClient = new AdminClient(credentials);
+        this.clusterGroups = clusterGroups;
     }
 
     public AdminClient getAdminClient() {
@@ -82,6 +91,7 @@ public final class ClusterClient implements AutoCloseable {
         List<GroupMember> previous = knownMembers.getOrDefault(group.name(), configured);
         Map<String, NodeView> replies = new HashMap<>();
         readMissingNodes(Stream.concat(previous.stream(), configured.stream()).toList(), replies, deadline);
+        discardOtherGroups(group, previous, replies);
         List<NodeStatus> statuses = listMemberStatuses(replies);
         Optional<NodeStatus> newest = statuses.stream()
                 .filter(status -> !ReportedIdentity.isSuperseded(status, statuses))
@@ -91,6 +101,7 @@ public final class ClusterClient implements AutoCloseable {
         List<GroupMember> members = newest.map(NodeStatus::members).orElse(previous);
         knownMembers.put(group.name(), members);
         readMissingNodes(members, replies, startStatusDeadline(STATUS_TIMEOUT));
+        discardOtherGroups(group, members, replies);
         GroupView view = new GroupView(
                 group.name(),
                 members.stream()
@@ -104,6 +115,24 @@ public final class ClusterClient implements AutoCloseable {
         // The primary of a replaced group may stay writable, so locatePrimary would keep it.
         view.findPrimary().ifPresent(primary -> knownPrimaries.replace(group.name(), primary.httpAddress()));
         return view;
+    }
+
+    private void discardOtherGroups(GroupConfig group, List<GroupMember> known, Map<String, NodeView> replies) {
+        replies.replaceAll((_, reply) -> Optional.ofNullable(reply.status())
+                .flatMap(status -> findOtherGroup(group, known, status))
+                .map(name -> new NodeView(
+                        reply.member(),
+                        null,
+                        "it reports members that the cluster file lists in group " + name))
+                .orElse(reply));
+    }
+
+    private Optional<String> findOtherGroup(GroupConfig group, List<GroupMember> known, NodeStatus status) {
+        return GroupConfig.findOtherGroup(group.name(), listIds(status.members()), listIds(known), clusterGroups);
+    }
+
+    private static List<String> listIds(List<GroupMember> members) {
+        return members.stream().map(GroupMember::id).toList();
     }
 
     private static List<NodeStatus> listMemberStatuses(Map<String, NodeView> replies) {
@@ -124,7 +153,7 @@ public final class ClusterClient implements AutoCloseable {
     }
 
     private static List<String> findMissingMembers(List<GroupMember> configured, List<GroupMember> members) {
-        List<String> memberIds = members.stream().map(GroupMember::id).toList();
+        List<String> memberIds = listIds(members);
         return members.size() >= configured.size()
                 ? List.of()
                 : configured.stream()
@@ -184,10 +213,12 @@ public final class ClusterClient implements AutoCloseable {
     /** Tries the previous primary first, so that a frozen replica does not delay every call. */
     private Address locatePrimary(GroupConfig group, Deadline deadline) {
         Address address = knownPrimaries.get(group.name());
+        List<GroupMember> known = knownMembers.getOrDefault(group.name(), List.of());
         if (address == null
                 || adminClient
                         .findStatus(address, STATUS_TIMEOUT)
                         .filter(NodeStatus::isWritable)
+                        .filter(status -> findOtherGroup(group, known, status).isEmpty())
                         .isEmpty()) {
             knownPrimaries.remove(group.name());
             address = waitForPrimary(group, deadline).httpAddress();

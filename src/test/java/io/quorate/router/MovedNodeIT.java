@@ -1,0 +1,48 @@
+package io.quorate.router;
+
+import static io.quorate.testing.SqlAssertions.assertSqlError;
+import static io.quorate.testing.SqlAssertions.queryLong;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorate.cluster.GroupConfig;
+import io.quorate.cluster.NodeConfig;
+import io.quorate.testing.ClusterFixture;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** The cluster file lists a node under one group while the node is a member of another. */
+class MovedNodeIT {
+    @RegisterExtension
+    final ClusterFixture cluster = new ClusterFixture(2).withNodesPerGroup(3).withRouters(1);
+
+    private final RouterClient router = new RouterClient(cluster);
+
+    @Test
+    void followsNoMembershipOfAnotherGroup() throws SQLException {
+        cluster.executeSql("g2", "CREATE DATABASE shop", "CREATE TABLE shop.orders (id INT PRIMARY KEY)");
+        List<NodeConfig> firstNodes = cluster.getConfig().getGroup("g1").nodes();
+        List<NodeConfig> secondNodes = cluster.getConfig().getGroup("g2").nodes();
+        firstNodes.forEach(node -> cluster.getProcess(node.id()).kill());
+        cluster.getProcess("r1").kill();
+
+        // The only node of g1 that answers is a member of g2.
+        cluster.replaceGroups(List.of(
+                new GroupConfig("g1", List.of(firstNodes.get(0), firstNodes.get(1), secondNodes.get(2))),
+                new GroupConfig("g2", List.of(secondNodes.get(0), secondNodes.get(1), firstNodes.get(2)))));
+        cluster.startProcess("r1");
+
+        ClusterFixture.waitUntil("the router serves g2", () -> {
+            try (Connection connection = router.connectAs("admin@g2")) {
+                return queryLong(connection, "SELECT COUNT(*) FROM shop.orders") == 0;
+            } catch (SQLException e) {
+                assertThat(e.getErrorCode()).isEqualTo(1290);
+                return false;
+            }
+        });
+        assertSqlError(1290, () -> router.connectAs("admin@g1").close());
+        assertThat(cluster.readGroup("g1").listStatuses()).isEmpty();
+    }
+}
