@@ -18,14 +18,18 @@ public record GroupConfig(String name, List<NodeConfig> nodes) {
      * @param knownIds the last known members of group {@code name}, which count for no other group
      */
     public static Optional<String> findOtherGroup(
-            String name, Collection<String> reportedIds, Collection<String> knownIds, Supplier<List<GroupConfig>> groups) {
+            String name,
+            Collection<String> reportedIds,
+            Collection<String> knownIds,
+            Supplier<List<GroupConfig>> groups) {
         List<String> unknownIds =
                 reportedIds.stream().filter(id -> !knownIds.contains(id)).toList();
         if (unknownIds.isEmpty()) {
             return Optional.empty();
         }
         return groups.get().stream()
-                .filter(group -> !group.name.equals(name) && 2 * group.countListedNodes(unknownIds) > reportedIds.size())
+                .filter(group ->
+                        !group.name.equals(name) && 2 * group.countListedNodes(unknownIds) > reportedIds.size())
                 .map(GroupConfig::name)
                 .findAny();
     }

@@ -22,7 +22,8 @@ class BindMountTest {
         Files.createDirectory(root.resolve("tables"));
         assumeTrue(runWithBindMount("true") == 0, "this user cannot create a mount namespace");
 
-        int exitCode = runWithBindMount("\"$JAVA\" --enable-native-access=ALL-UNNAMED " + getClass().getName());
+        int exitCode = runWithBindMount(
+                "\"$JAVA\" --enable-native-access=ALL-UNNAMED " + getClass().getName());
 
         assertThat(exitCode).as(Files.readString(root.resolve("output"))).isZero();
     }

@@ -121,9 +121,7 @@ public final class ClusterClient implements AutoCloseable {
         replies.replaceAll((_, reply) -> Optional.ofNullable(reply.status())
                 .flatMap(status -> findOtherGroup(group, known, status))
                 .map(name -> new NodeView(
-                        reply.member(),
-                        null,
-                        "it reports members that the cluster file lists in group " + name))
+                        reply.member(), null, "it reports members that the cluster file lists in group " + name))
                 .orElse(reply));
     }
 
