@@ -9,6 +9,8 @@ import io.quorate.cluster.NodeConfig;
 import io.quorate.testing.ClusterFixture;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -16,22 +18,21 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 /** The cluster file lists a node under one group while the node is a member of another. */
 class MovedNodeIT {
     @RegisterExtension
-    final ClusterFixture cluster = new ClusterFixture(2).withNodesPerGroup(3).withRouters(1);
+    final ClusterFixture cluster = new ClusterFixture(2).withRouters(1);
 
     private final RouterClient router = new RouterClient(cluster);
 
     @Test
     void followsNoMembershipOfAnotherGroup() throws SQLException {
         cluster.executeSql("g2", "CREATE DATABASE shop", "CREATE TABLE shop.orders (id INT PRIMARY KEY)");
-        List<NodeConfig> firstNodes = cluster.getConfig().getGroup("g1").nodes();
-        List<NodeConfig> secondNodes = cluster.getConfig().getGroup("g2").nodes();
-        firstNodes.forEach(node -> cluster.getProcess(node.id()).kill());
+        List<NodeConfig> nodes = new ArrayList<>(cluster.getConfig().listNodes());
+        nodes.subList(0, 5).forEach(node -> cluster.getProcess(node.id()).kill());
         cluster.getProcess("r1").kill();
 
         // The only node of g1 that answers is a member of g2.
-        cluster.replaceGroups(List.of(
-                new GroupConfig("g1", List.of(firstNodes.get(0), firstNodes.get(1), secondNodes.get(2))),
-                new GroupConfig("g2", List.of(secondNodes.get(0), secondNodes.get(1), firstNodes.get(2)))));
+        Collections.swap(nodes, 4, 9);
+        cluster.replaceGroups(
+                List.of(new GroupConfig("g1", nodes.subList(0, 5)), new GroupConfig("g2", nodes.subList(5, 10))));
         cluster.startProcess("r1");
 
         ClusterFixture.waitUntil("the router serves g2", () -> {
