@@ -184,7 +184,6 @@ Recorded by their author. No assertion changed: `GroupViewBuilder` and `Reported
 Recorded by their author. `BigintComparisonTest.roundsNoColumnForConstantSubquery` and `RareStatementTest.computesNoDifferenceOfNumbersBeyondTimeRange` lost their `ExpectedFailure` wrappers, and assert the same values.
 So did `RareStatementTest.comparesYearWithAssignedTwoDigitYear` and `reportsInvalidDateOfInsertSelectAsInvalidData`, which also assert more cases.
 
-
 ## Storage ids of another owner
 
 Recorded by their author. No assertion changed. `NodeStorageTest.keepsTablesThatWereExchangedForOneStart` creates the other node's tables as that node,
