@@ -8,10 +8,10 @@ No table file was left on any node. Two starts with a writable mount point did t
 **Cause.** A start without `log/state` quarantines the tables in place of the previous copy. The second start replaced the rows with the empty tables of the first.
 
 **Fix.** Such a start replaces no copy, and uses a new name if there is one. With an unwritable `log/` it fails before it moves anything.
-It creates the new tables only after the log's state, so that a loop of failed starts adds no copies.
+It creates the new tables only after the log's state, so that a loop of failed starts adds no copies. Damaged tables have their own name, and replace only damaged ones.
 
 **Cost.** Each loss of `log/state` leaves a copy of the tables until an operator deletes it.
 
-**Limit.** Tables that are found damaged at a later start still replace `quarantine/tables`, or all of `tables/quarantine` on their own volume.
+**Limit.** A start on an empty, writable mount point replaces the node's disk witness, so the node is stale when its log returns. If a majority did that, the group needs a recovery.
 
-**Test.** `NodeStorageTest.keepsQuarantinedTablesWhenTheLogIsMissingAgain`, which fails without the fix. The unwritable directory was tried only by hand, because root ignores its mode.
+**Tests.** `NodeStorageTest.keepsQuarantinedTablesWhenTheLogIsMissingAgain` and `keepsQuarantinedTablesWhenTheNewOnesAreDamaged`, which fail without the fix. The unwritable directory was tried only by hand, because root ignores its mode.

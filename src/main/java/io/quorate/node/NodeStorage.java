@@ -76,7 +76,7 @@ public final class NodeStorage implements AutoCloseable {
             if (hasForeignTables) {
                 idFiles.quarantineForeignTables();
             } else {
-                directory.quarantine(directory.getTablesDirectory());
+                directory.quarantineUnderName(directory.getTablesDirectory(), "tables.damaged");
             }
             Directories.deleteRecursively(directory.getOutgoingSnapshotDirectory());
             Files.deleteIfExists(directory.getDamageMarker());

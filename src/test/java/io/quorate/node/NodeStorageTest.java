@@ -186,6 +186,25 @@ class NodeStorageTest {
                 .exists();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsQuarantinedTablesWhenTheNewOnesAreDamaged(boolean hasTablesVolume) throws IOException {
+        if (hasTablesVolume) {
+            Files.createSymbolicLink(root.resolve("tables"), otherDisk);
+        }
+        createTables(root);
+        String storageId = readStorageId(root);
+        Directories.deleteRecursively(root.resolve("log"));
+        try (NodeStorage storage = openStorage()) {
+            storage.markTablesDamaged();
+        }
+
+        openStorage().close();
+
+        assertThat(root.resolve(hasTablesVolume ? "tables/quarantine" : "quarantine/tables", storageId))
+                .exists();
+    }
+
     @Test
     void replacesNoQuarantinedCopyWithEmptyTables(@TempDir Path otherRoot) throws IOException {
         openStorage().close();
