@@ -14,7 +14,12 @@ that changes between rows, the table is scanned as in earlier releases.
 Of 1,200 random statements with side effects, 376 differed from MySQL 8.4 before the second fix and 29 after it. Most of those seen are a `DELETE` whose predicate has no column,
 in which MySQL calls a lock function twice or not at all.
 
-**Open.** In a statement with `:=`, every user variable counts as changing between rows, so `WHERE (@v := n) AND @flag = 1` assigns `@v`, as in earlier releases.
-MySQL skips it if `@flag` is false. The planner would need the names of the assigned variables, which was not tried.
+**Other variables.** In a statement with `:=`, every user variable counted as changing between rows, so `WHERE (@v := n) AND @flag = 1` assigned `@v` although `@flag` was false.
+Now only the assigned variables do. Of 2,500 random statements that read and assign variables, 311 differed from MySQL 8.4 before this change and 238 after it; in their rows, 31 and 29.
+One agreed only before: MySQL assigns `@v` in `n = 3 AND (@v := n) AND @unset`.
 
-Tests: `EmptyScanTest`, in which `skipsAssignmentOfColumnBeforeFalseVariable` is the expected failure.
+**Failed attempt.** Running `@v := @other` once, like an assignment of a literal, left 219 differences, but changed the final `@v` of 7 more statements that had agreed.
+
+**Open.** The remaining differences that were examined come from MySQL's order of operands. It moves equalities, and runs `@v := @other` before the scan, which changes the rows of a predicate that also reads `@v`.
+
+Tests: `EmptyScanTest`, in which `evaluatesEqualityBeforeAssignment` is the expected failure. `skipsAssignmentOfColumnBeforeFalseVariable` failed before the last change.

@@ -188,3 +188,6 @@ So did `RareStatementTest.comparesYearWithAssignedTwoDigitYear` and `reportsInva
 
 Recorded by their author. No assertion changed. `NodeStorageTest.keepsTablesThatWereExchangedForOneStart` creates the other node's tables as that node,
 and `ReleasedDataIT.archivesTheDataOfThisBuild` leaves the storage ids out of an archive, because a node refuses a directory of another owner.
+
+`EmptyScanTest.skipsAssignmentOfColumnBeforeFalseVariable` lost its expected-failure wrapper with the fix, and asserts the same value. `HeldRequestsTest.sendLargeQuery` gained a parameter
+for new cases; its existing caller sends the same bytes. No second model has reviewed these two changes.

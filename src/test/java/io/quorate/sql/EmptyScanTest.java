@@ -118,8 +118,25 @@ class EmptyScanTest extends EngineTestBase {
         first.executeAll("SET @flag = 0, @v = 7", "SELECT id FROM t WHERE (@v := n) AND @flag = 1");
         String value = first.execute("SELECT @v");
 
+        assertThat(value).isEqualTo("7");
+    }
+
+    @Test
+    void evaluatesEqualityBeforeAssignment() {
+        first.executeAll("CREATE TABLE u (id INT PRIMARY KEY, n INT)", "INSERT INTO u VALUES (1, 1), (2, 2)");
+        first.executeAll("SELECT COUNT(*) FROM u WHERE (@v := n) AND n = 1");
+        String value = first.execute("SELECT @v");
+
         ExpectedFailure.assertStillFails(
-                "bug-false-constant-skips-side-effects", () -> assertThat(value).isEqualTo("7"));
+                "bug-false-constant-skips-side-effects", () -> assertThat(value).isEqualTo("1"));
+    }
+
+    @Test
+    void readsAssignedVariableOfAnyCaseForEachRow() {
+        first.executeAll("SET @count = 0, @step = 1");
+
+        assertThat(first.execute("SELECT id FROM t WHERE (@`COUNT` := @count + @step) AND @Count = 2"))
+                .isEqualTo("2");
     }
 
     @Test

@@ -19,6 +19,7 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Turns syntax trees into expressions. */
@@ -36,12 +37,12 @@ public final class ExpressionBinder {
 
     private final Binding binding;
     private final Resolver resolver;
-    private final boolean assignsVariables;
+    private final Set<String> assignedVariables;
 
-    /** {@code assignsVariables} says whether the statement contains the {@code :=} operator. */
-    public ExpressionBinder(Binding binding, boolean assignsVariables, Resolver resolver) {
+    /** {@code assignedVariables} are the user variables that the statement assigns with {@code :=}. */
+    public ExpressionBinder(Binding binding, Set<String> assignedVariables, Resolver resolver) {
         this.binding = binding;
-        this.assignsVariables = assignsVariables;
+        this.assignedVariables = assignedVariables;
         this.resolver = resolver;
     }
 
@@ -55,7 +56,7 @@ public final class ExpressionBinder {
     }
 
     public boolean assignsVariables() {
-        return assignsVariables;
+        return !assignedVariables.isEmpty();
     }
 
     /** Binds a node for {@link Expression#isTrue}; an absent condition is true. */
@@ -93,7 +94,7 @@ public final class ExpressionBinder {
                 binding.bindInput(Coercibility.COERCIBLE, context -> context.getParameter(index));
             case Node.SystemVariable variable -> binding.bindSystemVariable(variable);
             case Node.UserVariable(String name) ->
-                widenDecimalVariable(binding.bindUserVariable(name, assignsVariables));
+                widenDecimalVariable(binding.bindUserVariable(name, assignedVariables.contains(name)));
             case Node.Cast cast ->
                 Casts.bindCast(
                         bindNode(cast.operand()),

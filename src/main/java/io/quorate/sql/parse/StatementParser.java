@@ -29,7 +29,7 @@ public final class StatementParser {
                 cursor.isAtEnd() ? new Statement.Do(List.of()) : new StatementParser(cursor).readStatement();
         cursor.expectEnd();
         return new ParsedStatement(
-                statement, cursor.getPosition(), cursor.getParameterCount(), cursor.containsSymbol(":="));
+                statement, cursor.getPosition(), cursor.getParameterCount(), cursor.listAssignedVariables());
     }
 
     private Statement readStatement() {

@@ -15,6 +15,7 @@ import io.quorate.sql.SqlLimits;
 import io.quorate.sql.syntax.Node;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -151,8 +152,15 @@ public final class TokenCursor {
         return parameterCount;
     }
 
-    boolean containsSymbol(String symbol) {
-        return tokens.stream().anyMatch(token -> token.hasText(symbol));
+    /** Returns the names of the user variables that precede a {@code :=} operator. */
+    Set<String> listAssignedVariables() {
+        Set<String> names = new HashSet<>();
+        for (int index = 1; index < tokens.size(); index++) {
+            if (tokens.get(index).hasText(":=") && tokens.get(index - 1).value() instanceof Node.UserVariable(String name)) {
+                names.add(name);
+            }
+        }
+        return Set.copyOf(names);
     }
 
     public Token peekToken(int distance) {

@@ -8,12 +8,13 @@ import io.quorate.sql.syntax.Statement;
 import io.quorate.sql.syntax.TableSource;
 import io.quorate.sql.transaction.TableLayout;
 import io.quorate.store.catalog.Catalog;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The inputs of planning besides the statement.
  *
- * @param assignsVariables whether the statement contains the {@code :=} operator
+ * @param assignedVariables the user variables that the statement assigns with {@code :=}
  */
 public record PlanningContext(
         Catalog catalog,
@@ -21,7 +22,7 @@ public record PlanningContext(
         @Nullable String database,
         boolean onlyFullGroupBy,
         Binding binding,
-        boolean assignsVariables) {
+        Set<String> assignedVariables) {
     public String resolveDatabase(TableSource.Named table) {
         String name = table.database() != null ? table.database() : database;
         if (name == null) {

@@ -101,7 +101,7 @@ public final class Scope {
     }
 
     public ExpressionBinder createBinder(ExpressionBinder.Resolver resolver) {
-        return new ExpressionBinder(planning.binding(), planning.assignsVariables(), resolver);
+        return new ExpressionBinder(planning.binding(), planning.assignedVariables(), resolver);
     }
 
     public Expression resolveNode(Node node, ExpressionBinder binder, String clause) {

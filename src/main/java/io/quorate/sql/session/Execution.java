@@ -124,7 +124,7 @@ final class Execution implements ExecutionContext, StatementContext {
                 getDatabase(),
                 hasSqlMode(SqlMode.ONLY_FULL_GROUP_BY),
                 new Binding(this, false),
-                invocation.statement().getParsed().assignsVariables());
+                invocation.statement().getParsed().assignedVariables());
     }
 
     /** Returns a binder for expressions outside a plan, which are evaluated on rows of {@code columns}. */

@@ -106,7 +106,7 @@ public final class TableExpressions {
         };
         Binding binding =
                 new Binding(BoundedContext.createSingleUse(version), !version.isAtLeast(ConversionVersion.V3));
-        return version.callInScope(() -> new ExpressionBinder(binding, false, resolver).bindNode(syntax));
+        return version.callInScope(() -> new ExpressionBinder(binding, Set.of(), resolver).bindNode(syntax));
     }
 
     /**
