@@ -156,7 +156,8 @@ public final class TokenCursor {
     Set<String> listAssignedVariables() {
         Set<String> names = new HashSet<>();
         for (int index = 1; index < tokens.size(); index++) {
-            if (tokens.get(index).hasText(":=") && tokens.get(index - 1).value() instanceof Node.UserVariable(String name)) {
+            if (tokens.get(index).hasText(":=")
+                    && tokens.get(index - 1).value() instanceof Node.UserVariable(String name)) {
                 names.add(name);
             }
         }
