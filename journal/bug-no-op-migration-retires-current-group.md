@@ -9,6 +9,9 @@
 **Fix.** It counts only if its plan changes the definition or the counter. A queued migration has no plan yet, so its statement is applied to the definition
 that its predecessors will leave.
 
-**Limit.** The decision is made at submission. It assumes that the predecessors complete, and an unfinished migration with an `AUTO_INCREMENT` clause counts.
+**Regression.** A model that tested this fix queued a statement behind an identical one, and cancelled that. The second then changed the table without counting as use.
+A cancellation now counts if a queued migration gains an effect by it.
 
-**Tests.** `countsMigrationOnlyWithEffect` and `countsQueuedMigrationOnlyWithEffect` in `UsageIT`.
+**Limit.** The decision is made at each command. It assumes that no predecessor rolls back by itself, and an unfinished migration with an `AUTO_INCREMENT` clause counts.
+
+**Tests.** `countsMigrationOnlyWithEffect`, `countsQueuedMigrationOnlyWithEffect` and `countsCancellationThatGivesQueuedMigrationEffect` in `UsageIT`.

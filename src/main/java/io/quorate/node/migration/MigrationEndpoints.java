@@ -131,21 +131,31 @@ final class MigrationEndpoints {
                         fence,
                         new MigrationEntry.Control(
                                 id, Controls.Action.valueOf(request.action().name()), request.maxRowsPerSecond()));
-            case CANCEL ->
-                commitControl(
-                        epoch,
-                        id,
-                        fence,
-                        new MigrationEntry.Rollback(
-                                id,
-                                migration.attempt(),
-                                Instant.now(),
-                                ErrorCode.QUERY_INTERRUPTED,
-                                "Migration " + id + " was cancelled by an operator"));
+            case CANCEL -> cancelMigration(epoch, migration, fence, request.rolloutRevision());
             case RETRY ->
                 commitControl(epoch, id, fence, new MigrationEntry.Retry(id, migration.attempt(), Instant.now()));
             case REVERT -> revertMigration(epoch, request, fence);
         };
+    }
+
+    private GroupMigration cancelMigration(
+            long epoch, Migration migration, UnaryOperator<MigrationEntry> fence, long rolloutRevision) {
+        String id = migration.spec().id();
+        boolean isChangePredicted = rolloutRevision == 0 && planner.predictsChangeAfterCancel(migration.spec());
+        GroupMigration cancelled = commitControl(
+                epoch,
+                id,
+                fence,
+                new MigrationEntry.Rollback(
+                        id,
+                        migration.attempt(),
+                        Instant.now(),
+                        ErrorCode.QUERY_INTERRUPTED,
+                        "Migration " + id + " was cancelled by an operator"));
+        if (isChangePredicted) {
+            submissionListener.run();
+        }
+        return cancelled;
     }
 
     private GroupMigration commitControl(

@@ -75,13 +75,32 @@ class UsageIT {
         assertThat(isUsed("g2-n1")).isEqualTo(expectedUse);
     }
 
-    /** Returns the state of the new migration. */
+    @ParameterizedTest
+    @CsvSource({"identical, note, true", "unrelated, remark, false"})
+    void countsCancellationThatGivesQueuedMigrationEffect(String table, String column, boolean expectedUse)
+            throws SQLException {
+        CLUSTER.executeSql("g2", "CREATE TABLE shop." + table + " (id INT PRIMARY KEY)");
+        submitPostponed(table, table, "ADD note INT, ADD KEY (note)");
+        assertThat(submitPostponed(table, "ADD %s INT, ADD KEY (%1$s)".formatted(column)))
+                .isEqualTo("queued");
+        resetUsage();
+
+        CLUSTER.runJsonCommand("migration", "cancel", table, "--groups=g2");
+
+        assertThat(isUsed("g2-n1")).isEqualTo(expectedUse);
+    }
+
     private static String submitPostponed(String table, String clause) {
+        return submitPostponed(UUID.randomUUID().toString(), table, clause);
+    }
+
+    /** Returns the state of the new migration. */
+    private static String submitPostponed(String id, String table, String clause) {
         return CLUSTER.runJsonCommand(
                         "migration",
                         "start",
                         "ALTER TABLE " + table + " " + clause,
-                        "--id=" + UUID.randomUUID(),
+                        "--id=" + id,
                         "--database=shop",
                         "--groups=g2",
                         "--postpone-cut-over")
