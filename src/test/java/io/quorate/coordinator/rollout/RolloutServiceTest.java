@@ -769,6 +769,22 @@ class RolloutServiceTest {
     }
 
     @Test
+    void pausesPendingTaskOfGroupRestoredByEarlierRelease() {
+        now = RESTORE_TIME;
+        groups.withoutMajority.add("g2");
+        startRollout(0, 5, false);
+
+        // This time gives the epoch range in which 6b45cd6 starts a restored group.
+        groups.restoreGroup("g2", Instant.parse("2026-01-01T00:00:00Z"), false);
+        finishAllRollouts();
+
+        var attempts = groups.listAttempts("g2");
+        ExpectedFailure.assertStillFails(
+                "bug-earlier-release-restore-runs-pending-rollout",
+                () -> assertThat(attempts).isEmpty());
+    }
+
+    @Test
     void keepsRestoredMigrationPausedDespiteOutdatedObservation() {
         startRollout(0, 1, false);
         assertRunningGroups("g1");
