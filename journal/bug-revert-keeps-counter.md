@@ -8,12 +8,13 @@
 
 **Fix.** From group version 3, a cut-over that sets the counter or changes its column records the former value beside the migration. If the counter exceeds the restored column, `CounterHistory`
 takes the highest record after a period in which that column generated ids in its range, and the revert resets the counter to it. A revert of that revert raises it again.
+So does any later plan in which the column can store the former counter, if the revert is the table's latest counter change. The first fix lacked this, and a model that tested DDL got deleted ids again after a second widening.
 
 **Rejected.** A reset to the largest value would repeat the ids of deleted rows. A refusal would stop reverts that work, such as that of a table with explicit ids.
 
 **Cost.** One metadata record, which expires with its migration. A revert that lowers the counter ends open write transactions, as `AUTO_INCREMENT=N` does.
 
 **Limits.** The counter stays if inserts have taken it beyond the restored range, or if it was set before group version 3, which left no record. No lower value is then known to be unused.
-If another statement widens the column after the revert, the counter can reach deleted ids that were generated beyond the restored range.
+A widening does not raise the counter if the new type cannot store the former one, or if the revert is no longer among the 1,000 retained migrations. It can then reach ids that were deleted before the revert.
 
-**Tests.** `MigrationValuesIT.restoresCounterInRevertWithoutRepeatingAnId`, of which six cases fail without the fix, and `raisesCounterAgainInRevertOfRevert`.
+**Tests.** `MigrationValuesIT.restoresCounterInRevertWithoutRepeatingAnId`, of which six cases fail without the fix, `raisesCounterAgainInRevertOfRevert` and `raisesCounterAgainInWideningAfterRevert`.

@@ -49,11 +49,42 @@ public final class CounterHistory {
         // The revert of a revert raises the counter above the ids that were generated before the first one lowered it.
         boolean revertsCounterChange = migrations
                 .findById(revertedId)
-                .filter(migration -> migration.spec().revertedId() != null
-                        && migration.stage() instanceof Stage.Completed completed
-                        && completed.build().plan().hasRule(MigrationPlan.Rule.RESET_AUTO_INCREMENT))
+                .filter(CounterHistory::isLoweringRevert)
                 .isPresent();
-        return revertsCounterChange ? withCounter(inverse, readFormerCounter(store, revertedId)) : inverse;
+        return revertsCounterChange
+                ? withCounter(inverse, readFormerCounter(store, revertedId))
+                : raiseLoweredCounter(store, migrations, inverse);
+    }
+
+    /**
+     * Returns {@code plan}, which sets no counter, with the one that a revert lowered, if that revert is the table's
+     * latest counter change and the same column of the target can store the value.
+     */
+    public static MigrationPlan raiseLoweredCounter(Store store, Migrations migrations, MigrationPlan plan) {
+        for (Migration migration : migrations.listAll().reversed()) {
+            if (migration.spec().tableId() != plan.source().id()
+                    || !(migration.stage() instanceof Stage.Completed completed)
+                    || !replacesCounter(completed.build().plan())) {
+                continue;
+            }
+            if (!isLoweringRevert(migration)) {
+                return plan;
+            }
+            long counter = readFormerCounter(store, migration.getId());
+            Optional<Integer> formerColumnId =
+                    findColumn(completed.build().plan().source()).map(Column::id);
+            boolean storesCounter = findColumn(plan.target())
+                    .filter(column -> formerColumnId.equals(Optional.of(column.id())) && !exceedsRange(counter, column))
+                    .isPresent();
+            return storesCounter ? withCounter(plan, counter) : plan;
+        }
+        return plan;
+    }
+
+    private static boolean isLoweringRevert(Migration migration) {
+        return migration.spec().revertedId() != null
+                && migration.stage() instanceof Stage.Completed completed
+                && completed.build().plan().hasRule(MigrationPlan.Rule.RESET_AUTO_INCREMENT);
     }
 
     private static MigrationPlan withCounter(MigrationPlan plan, long counter) {

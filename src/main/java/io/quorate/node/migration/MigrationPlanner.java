@@ -227,7 +227,9 @@ final class MigrationPlanner {
     }
 
     private MigrationPlan planCounter(MigrationPlan plan) {
-        return restartsCounter(plan) ? resetCounter(plan) : plan;
+        return restartsCounter(plan)
+                ? resetCounter(plan)
+                : CounterHistory.raiseLoweredCounter(store, migrations.get(), plan);
     }
 
     /** A rewrite removes the values of every dropped column, so it must not copy them into the row ids. */

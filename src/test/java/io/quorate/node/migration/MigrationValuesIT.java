@@ -233,6 +233,25 @@ class MigrationValuesIT {
         assertThat(generateId(table)).isEqualTo("2001");
     }
 
+    /** The revert lowers the counter from 40001 to 4. {@code statements} follow the revert. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            ALTER TABLE items MODIFY id INT AUTO_INCREMENT                                                       | 40001
+            ALTER TABLE items MODIFY id SMALLINT AUTO_INCREMENT                                                  | 4
+            ALTER TABLE items MODIFY id SMALLINT AUTO_INCREMENT; ALTER TABLE items MODIFY id INT AUTO_INCREMENT  | 40001
+            ALTER TABLE items AUTO_INCREMENT = 20; ALTER TABLE items MODIFY id INT AUTO_INCREMENT                | 20
+            """)
+    void raisesCounterAgainInWideningAfterRevert(String statements, String expectedId) throws SQLException {
+        MigratingTable table = revertCounterChange(
+                "MODIFY id INT AUTO_INCREMENT, AUTO_INCREMENT = 40000",
+                "INSERT INTO items SET n = 1",
+                "DELETE FROM items");
+
+        table.executeSql(statements.split(";"));
+
+        assertThat(generateId(table)).isEqualTo(expectedId);
+    }
+
     /** Runs {@code statements} between {@code change} and its revert. */
     private static MigratingTable revertCounterChange(String change, String... statements) throws SQLException {
         MigratingTable table = new MigratingTable(CLUSTER);
