@@ -67,6 +67,22 @@ class RareStatementTest extends EngineTestBase {
                 .isEqualTo("1");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '"', textBlock = """
+            tm, s + INTERVAL 1 DAY; none
+            SUBDATE(s, 1), tm; none
+            s + INTERVAL 1 DAY, s; none
+            s + INTERVAL 1 DAY, s - INTERVAL 1 DAY; 48:00:00
+            """)
+    void readsDateArithmeticOnTextAsDateInTimeDifference(String operands, String expectedDifference) {
+        engine.raiseGroupVersion();
+        first.executeAll(
+                "CREATE TABLE u (tm TIME, s VARCHAR(20))", "INSERT INTO u VALUES ('10:00:00', '2020-01-02')");
+
+        assertThat(first.execute("SELECT IFNULL(LEFT(TIMEDIFF(%s), 8), 'none') FROM u".formatted(operands)))
+                .isEqualTo(expectedDifference);
+    }
+
     @Test
     void computesNoDifferenceOfNumbersBeyondTimeRange() {
         assertThat(first.execute("SELECT TIMEDIFF(20200102, 20200102) IS NULL")).isEqualTo("1");

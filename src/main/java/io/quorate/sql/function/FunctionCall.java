@@ -153,7 +153,7 @@ record FunctionCall(Node.Call syntax, List<Expression> arguments, Binding bindin
                 && (hasNonAsciiLiteral(node) || node.containsNode(child -> isCallOf(child, "DAYNAME", "MONTHNAME")));
     }
 
-    private static boolean isCallOf(Node node, String... names) {
+    static boolean isCallOf(Node node, String... names) {
         return node instanceof Node.Call call && List.of(names).contains(call.name());
     }
 
