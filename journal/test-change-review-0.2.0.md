@@ -191,3 +191,8 @@ and `ReleasedDataIT.archivesTheDataOfThisBuild` leaves the storage ids out of an
 
 `EmptyScanTest.skipsAssignmentOfColumnBeforeFalseVariable` lost its expected-failure wrapper with the fix, and asserts the same value. `HeldRequestsTest.sendLargeQuery` gained a parameter
 for new cases; its existing caller sends the same bytes. No second model has reviewed these two changes.
+
+## Reloads without the version comment
+
+A reviewer found that the version comment selects the old rules by itself, so three tests of `StoredYearUpgradeTest` no longer covered the rewrites of `PortableExpression`.
+`printsDefinitionThatAcceptsTheRowsOfAnOldTable`, `printsConstantsWithTheirOldMeaning` and `reloadsListWithInvalidDates` now run with and without the comment, with the same assertions. Recorded by their author.

@@ -7,6 +7,7 @@ import io.quorate.schema.Column;
 import io.quorate.schema.StoredExpression;
 import io.quorate.sql.ddl.CreateTable;
 import io.quorate.sql.ddl.DdlParser;
+import io.quorate.sql.parse.ExpressionDeclaration;
 import io.quorate.sql.parse.StatementParser;
 import io.quorate.sql.stored.PortableExpression;
 import io.quorate.sql.syntax.Node;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A stored expression of an earlier release keeps its meaning, so that an upgrade rejects no write. */
 class StoredYearUpgradeTest extends EngineTestBase {
@@ -79,13 +81,14 @@ class StoredYearUpgradeTest extends EngineTestBase {
         assertThat(reply).isEqualTo("error 1690");
     }
 
-    @Test
-    void printsDefinitionThatAcceptsTheRowsOfAnOldTable() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void printsDefinitionThatAcceptsTheRowsOfAnOldTable(boolean keepsVersionComment) {
         first.executeAll(
                 "CREATE TABLE u (d DATE, y INT AS (YEAR(d)), n INT AS (YEAR(d) - 2000), CHECK (YEAR(d) - 2000 < 50))");
         engine.raiseGroupVersion();
         String definition = readDefinition();
-        first.executeAll("DROP TABLE u", definition, "INSERT INTO u (d) VALUES ('1970-01-01')");
+        first.executeAll("DROP TABLE u", prepareDefinition(definition, keepsVersionComment), "INSERT INTO u (d) VALUES ('1970-01-01')");
 
         assertThat(first.execute("SELECT n FROM u")).isEqualTo("-30");
         assertThat(definition).contains("AS (year(`d`) /*!999999 QUORATE_EXPRESSION_V2 */)");
@@ -121,10 +124,11 @@ class StoredYearUpgradeTest extends EngineTestBase {
         assertThat(literal.value()).isEqualTo(Duration.ofHours(900));
     }
 
-    @Test
-    void printsConstantsWithTheirOldMeaning() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void printsConstantsWithTheirOldMeaning(boolean keepsVersionComment) {
         reloadAfterUpgrade(
-                "d DATE, s VARCHAR(9), n BIGINT AS (ABS(0x20000000000001) + LENGTH(s)), CHECK (d > '19700101\\r'), CHECK (s <> '1\\r')");
+                "d DATE, s VARCHAR(9), n BIGINT AS (ABS(0x20000000000001) + LENGTH(s)), CHECK (d > '19700101\\r'), CHECK (s <> '1\\r')", keepsVersionComment);
 
         assertThat(first.execute("INSERT INTO u (d, s) VALUES ('1970-01-01', '1')"))
                 .isEqualTo("error 3819");
@@ -167,9 +171,10 @@ class StoredYearUpgradeTest extends EngineTestBase {
         assertThat(reply).isEqualTo("2020-01-02");
     }
 
-    @Test
-    void reloadsListWithInvalidDates() {
-        reloadAfterUpgrade("id INT, d DATE, CHECK (id > 0 OR d IN ('2020-02-30', '', '2020-00-00', '2020-01-02'))");
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void reloadsListWithInvalidDates(boolean keepsVersionComment) {
+        reloadAfterUpgrade("id INT, d DATE, CHECK (id > 0 OR d IN ('2020-02-30', '', '2020-00-00', '2020-01-02'))", keepsVersionComment);
 
         assertThat(first.execute("INSERT INTO u VALUES (1, '2020-03-01'), (0, '2020-01-02')"))
                 .isEqualTo("ok 2");
@@ -254,11 +259,22 @@ class StoredYearUpgradeTest extends EngineTestBase {
         return first.execute("SHOW CREATE TABLE u").substring("u|".length());
     }
 
-    /** Creates table u at group version 2, and again from its printed definition at the latest version. */
+    /** MySQL ignores the version comment, so the printed expression must also keep its meaning without it. */
+    private static String prepareDefinition(String definition, boolean keepsVersionComment) {
+        String comment = " " + ExpressionDeclaration.VERSION_2_COMMENT;
+        assertThat(definition).contains(comment);
+        return keepsVersionComment ? definition : definition.replace(comment, "");
+    }
+
     private void reloadAfterUpgrade(String elements) {
+        reloadAfterUpgrade(elements, true);
+    }
+
+    /** Creates table u at group version 2, and again from its printed definition at the latest version. */
+    private void reloadAfterUpgrade(String elements, boolean keepsVersionComment) {
         first.executeAll("CREATE TABLE u (" + elements + ")");
         engine.raiseGroupVersion();
         String definition = readDefinition();
-        first.executeAll("DROP TABLE u", definition);
+        first.executeAll("DROP TABLE u", prepareDefinition(definition, keepsVersionComment));
     }
 }
