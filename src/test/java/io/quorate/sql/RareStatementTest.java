@@ -76,8 +76,7 @@ class RareStatementTest extends EngineTestBase {
             """)
     void readsDateArithmeticOnTextAsDateInTimeDifference(String operands, String expectedDifference) {
         engine.raiseGroupVersion();
-        first.executeAll(
-                "CREATE TABLE u (tm TIME, s VARCHAR(20))", "INSERT INTO u VALUES ('10:00:00', '2020-01-02')");
+        first.executeAll("CREATE TABLE u (tm TIME, s VARCHAR(20))", "INSERT INTO u VALUES ('10:00:00', '2020-01-02')");
 
         assertThat(first.execute("SELECT IFNULL(LEFT(TIMEDIFF(%s), 8), 'none') FROM u".formatted(operands)))
                 .isEqualTo(expectedDifference);

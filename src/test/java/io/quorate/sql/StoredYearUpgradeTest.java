@@ -88,7 +88,10 @@ class StoredYearUpgradeTest extends EngineTestBase {
                 "CREATE TABLE u (d DATE, y INT AS (YEAR(d)), n INT AS (YEAR(d) - 2000), CHECK (YEAR(d) - 2000 < 50))");
         engine.raiseGroupVersion();
         String definition = readDefinition();
-        first.executeAll("DROP TABLE u", prepareDefinition(definition, keepsVersionComment), "INSERT INTO u (d) VALUES ('1970-01-01')");
+        first.executeAll(
+                "DROP TABLE u",
+                prepareDefinition(definition, keepsVersionComment),
+                "INSERT INTO u (d) VALUES ('1970-01-01')");
 
         assertThat(first.execute("SELECT n FROM u")).isEqualTo("-30");
         assertThat(definition).contains("AS (year(`d`) /*!999999 QUORATE_EXPRESSION_V2 */)");
@@ -128,7 +131,8 @@ class StoredYearUpgradeTest extends EngineTestBase {
     @ValueSource(booleans = {true, false})
     void printsConstantsWithTheirOldMeaning(boolean keepsVersionComment) {
         reloadAfterUpgrade(
-                "d DATE, s VARCHAR(9), n BIGINT AS (ABS(0x20000000000001) + LENGTH(s)), CHECK (d > '19700101\\r'), CHECK (s <> '1\\r')", keepsVersionComment);
+                "d DATE, s VARCHAR(9), n BIGINT AS (ABS(0x20000000000001) + LENGTH(s)), CHECK (d > '19700101\\r'), CHECK (s <> '1\\r')",
+                keepsVersionComment);
 
         assertThat(first.execute("INSERT INTO u (d, s) VALUES ('1970-01-01', '1')"))
                 .isEqualTo("error 3819");
@@ -174,7 +178,9 @@ class StoredYearUpgradeTest extends EngineTestBase {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void reloadsListWithInvalidDates(boolean keepsVersionComment) {
-        reloadAfterUpgrade("id INT, d DATE, CHECK (id > 0 OR d IN ('2020-02-30', '', '2020-00-00', '2020-01-02'))", keepsVersionComment);
+        reloadAfterUpgrade(
+                "id INT, d DATE, CHECK (id > 0 OR d IN ('2020-02-30', '', '2020-00-00', '2020-01-02'))",
+                keepsVersionComment);
 
         assertThat(first.execute("INSERT INTO u VALUES (1, '2020-03-01'), (0, '2020-01-02')"))
                 .isEqualTo("ok 2");

@@ -364,7 +364,8 @@ public final class TemporalFunctions {
                 arguments.context().reportInvalidData(Conversions.createTruncationError("time", number));
                 return null;
             }
-        } else if (Temporals.startsWithDate(text) && !TemporalScanner.hasDateBeforeTime(text)
+        } else if (Temporals.startsWithDate(text)
+                && !TemporalScanner.hasDateBeforeTime(text)
                 && !FunctionCall.isCallOf(call.syntax().arguments().get(index), "DATE_ADD", "DATE_SUB")) {
             // The year of '2020-01-02' is the time 00:20:20. Date arithmetic yields a date despite its string type.
             arguments.context().reportInvalidData(Conversions.createTruncationError("time", Text.of(text)));
