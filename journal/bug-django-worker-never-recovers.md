@@ -8,8 +8,11 @@
 
 **Fix.** The router answers that statement with success, and the next command with the error 1290 and a close. No statement runs with the wrong setting.
 
+**Regression.** A model that tested this fix found that the reply's status showed no transaction. MariaDB Connector/J, and Connector/J with `useLocalTransactionState`,
+then omitted `COMMIT` and reported success for a lost transaction. The status now always shows a transaction.
+
 **Rejected.** Keeping the connection after the error would let a pool whose default is autocommit off reuse it with autocommit on.
 
 **Cost.** The next command fails even if the group has recovered by then.
 
-**Test.** `HeldRequestsTest.refusesCommandThatFollowsDisablingOfAutocommit`, which failed without the fix.
+**Tests.** `refusesCommandThatFollowsDisablingOfAutocommit` and `reportsOpenTransactionWhileRefusalIsDeferred` in `HeldRequestsTest`, which fail without their fixes.

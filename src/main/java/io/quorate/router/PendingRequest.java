@@ -7,6 +7,7 @@ import io.quorate.mysql.Command;
 import io.quorate.mysql.Packet;
 import io.quorate.mysql.PacketWriter;
 import io.quorate.mysql.Responses;
+import io.quorate.mysql.ServerStatus;
 import io.quorate.mysql.relay.RelayMessage;
 import io.quorate.mysql.relay.RelayMessage.Request;
 import io.quorate.mysql.server.MemoryPool;
@@ -188,10 +189,10 @@ final class PendingRequest {
         return attemptCount > refusedAttemptCount;
     }
 
-    /** Returns an OK packet whose status has autocommit off. */
+    /** Returns an OK packet whose status has autocommit off and a transaction, so that no driver omits its COMMIT. */
     byte[] encodeAutocommitOff() {
         PacketWriter out = new PacketWriter().setSequenceId(command.nextSequenceId());
-        Responses.writeOk(out, new Responses.Status(0, 0), 0, 0, "");
+        Responses.writeOk(out, new Responses.Status(ServerStatus.IN_TRANSACTION, 0), 0, 0, "");
         return out.drainBytes();
     }
 

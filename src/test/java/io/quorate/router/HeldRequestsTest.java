@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.quorate.mysql.Packet;
 import io.quorate.mysql.Responses;
+import io.quorate.mysql.ServerStatus;
 import io.quorate.mysql.TestPackets;
 import io.quorate.mysql.server.CommandHandler;
 import io.quorate.mysql.server.EmbeddedClient;
@@ -60,6 +61,19 @@ class HeldRequestsTest {
 
         assertThat(Responses.readError(client.pollPacket()).getCode()).isEqualTo(ErrorCode.WRITE_REFUSED);
         assertThat(router.metrics().holds().getLongValue()).isEqualTo(1);
+    }
+
+    /** A driver omits COMMIT, and reports success, if the last status shows no transaction. */
+    @Test
+    void reportsOpenTransactionWhileRefusalIsDeferred() {
+        GroupMonitor group = new GroupMonitor("g1", router, null);
+        sendLargeQuery(group);
+
+        byte[] payload =
+                sendLargeQuery(group, "SET autocommit = 0").pollPacket().payload();
+
+        // The flags follow the type, the row count and the insert id.
+        assertThat((int) payload[3]).isEqualTo(ServerStatus.IN_TRANSACTION);
     }
 
     @ParameterizedTest
