@@ -193,6 +193,7 @@ final class GroupMonitor {
         private @Nullable NodeStream stream;
         private int silentTicks;
         private boolean failureLogged;
+        private boolean otherGroupLogged;
 
         /** Whether the node has replied, failed or timed out at least once. */
         private boolean firstAttemptEnded;
@@ -268,6 +269,14 @@ final class GroupMonitor {
             firstAttemptEnded = true;
             if (GroupConfig.findOtherGroup(name, reported.members().keySet(), memberDescriptors.keySet(), clusterGroups)
                     .isPresent()) {
+                if (!otherGroupLogged) {
+                    otherGroupLogged = true;
+                    LOG.warn(
+                            "ignoring node {} of group {}: the cluster file lists most of its members {} in another group",
+                            member.id(),
+                            name,
+                            reported.members().keySet());
+                }
                 state.removeReport(member.id());
                 return;
             }

@@ -2,9 +2,11 @@ package io.quorate.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorate.testing.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -29,6 +31,15 @@ class GroupConfigTest {
                         .orElse(null))
                 .as(description)
                 .isEqualTo(expectedGroup);
+    }
+
+    @Test
+    void acceptsMembersThatFileListsInAnotherGroupBeforeTheirMove() {
+        var otherGroup =
+                GroupConfig.findOtherGroup("g1", List.of("a1", "b1", "b2"), List.of("a1", "a2", "a3"), () -> GROUPS);
+
+        ExpectedFailure.assertStillFails(
+                "bug-moved-node-redirects-router", () -> assertThat(otherGroup).isEmpty());
     }
 
     private static GroupConfig createGroup(String name, String... nodeIds) {

@@ -4,11 +4,14 @@ import static io.quorate.testing.SqlAssertions.assertSqlError;
 import static io.quorate.testing.SqlAssertions.queryLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorate.cluster.Deadline;
 import io.quorate.cluster.GroupConfig;
 import io.quorate.cluster.NodeConfig;
 import io.quorate.testing.ClusterFixture;
+import io.quorate.testing.ExpectedFailure;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -45,5 +48,34 @@ class MovedNodeIT {
         });
         assertSqlError(1290, () -> router.connectAs("admin@g1").close());
         assertThat(cluster.readGroup("g1").listStatuses()).isEmpty();
+    }
+
+    @Test
+    void followsNoMembershipOfUnlistedGroup() {
+        List<NodeConfig> nodes = new ArrayList<>(cluster.getConfig().listNodes());
+        nodes.subList(0, 5).forEach(node -> cluster.getProcess(node.id()).kill());
+        cluster.getProcess("r1").kill();
+
+        Collections.swap(nodes, 4, 9);
+        cluster.replaceGroups(List.of(new GroupConfig("g1", nodes.subList(0, 5))));
+        cluster.startProcess("r1");
+
+        assertThat(cluster.readGroup("g1").listStatuses()).isEmpty();
+        boolean isServed = isServedWithinTimeout("admin@g1");
+        ExpectedFailure.assertStillFails(
+                "bug-moved-node-redirects-router", () -> assertThat(isServed).isFalse());
+    }
+
+    private boolean isServedWithinTimeout(String user) {
+        Deadline deadline = Deadline.after(ClusterFixture.TIMEOUT);
+        while (!deadline.isExpired()) {
+            try (Connection _ = router.connectAs(user)) {
+                return true;
+            } catch (SQLException e) {
+                assertThat(e.getErrorCode()).isEqualTo(1290);
+                deadline.sleepAtMost(Duration.ofMillis(100));
+            }
+        }
+        return false;
     }
 }

@@ -120,13 +120,14 @@ public final class ClusterClient implements AutoCloseable {
     private void discardOtherGroups(GroupConfig group, List<GroupMember> known, Map<String, NodeView> replies) {
         replies.replaceAll((_, reply) -> Optional.ofNullable(reply.status())
                 .flatMap(status -> findOtherGroup(group, known, status))
-                .map(name -> new NodeView(
-                        reply.member(), null, "it reports members that the cluster file lists in group " + name))
+                .map(name -> new NodeView(reply.member(), null, "it or most of its members belong to group " + name))
                 .orElse(reply));
     }
 
     private Optional<String> findOtherGroup(GroupConfig group, List<GroupMember> known, NodeStatus status) {
-        return GroupConfig.findOtherGroup(group.name(), listIds(status.members()), listIds(known), clusterGroups);
+        return status.group().equals(group.name())
+                ? GroupConfig.findOtherGroup(group.name(), listIds(status.members()), listIds(known), clusterGroups)
+                : Optional.of(status.group());
     }
 
     private static List<String> listIds(List<GroupMember> members) {
