@@ -10,4 +10,7 @@
 
 **Fix.** The predicate follows those rules (`BigintRounding`), and an index still finds exact keys, as in MySQL. A `TIME` alternative is widened.
 
+A model that tested DDL then found that MySQL also rounds for a user variable in any comparison and for a parameter of `NULLIF`, and that its index does not round an unsigned column for
+`NOT BETWEEN NULL AND 1.8e19`. `BigintRounding` follows these rules too. For such a bound beyond the signed range, MySQL's table scan returns even the rows below it; Quorate compares exactly.
+
 **Tests.** `BigintComparisonTest` and `RareStatementTest.readsOperandsOfTimeDifferenceAsMysql`.

@@ -71,6 +71,39 @@ class BigintComparisonTest extends EngineTestBase {
                 .isEqualTo(expectedSum);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            n = @d; 3
+            @d >= n; 3
+            n IN (@d); 3
+            n IN (@d, 1.5e18, 3e0); 3
+            n BETWEEN 2e0 AND @d; 3
+            NULLIF(n, @d) IS NULL; 3
+            k = @d; 1
+            k IN (@d); 1
+            """)
+    void roundsUnindexedColumnForUserVariable(String condition, String expectedSum) {
+        first.executeAll("SET @d = 1.5e18");
+
+        assertThat(first.execute("SELECT SUM(id) FROM large WHERE " + condition))
+                .isEqualTo(expectedSum);
+    }
+
+    @Test
+    void roundsColumnForNullIfOfParameter() {
+        assertThat(first.execute(first.prepare("SELECT SUM(id) FROM large WHERE NULLIF(n, ?) IS NULL"), 1.5e18))
+                .isEqualTo("3");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1.8e19", "1.5e18"})
+    void roundsColumnBesideNullBoundOnlyInSignedRange(String bound) {
+        first.executeAll("INSERT INTO large VALUES (4, 0, 18000000000000000001)");
+
+        assertThat(first.execute("SELECT SUM(id) FROM large WHERE k NOT BETWEEN NULL AND " + bound))
+                .isEqualTo("4");
+    }
+
     @Test
     void roundsColumnForNullIfOfConstantOutOfRange() {
         first.executeAll("INSERT INTO large VALUES (4, 9223372036854775807, n)");

@@ -173,7 +173,10 @@ public record Comparison(Domain domain, Collation collation, String operation, i
                 .filter(operand -> operand.constant() && operand.getKind().isFloatingPoint())
                 .count();
         if (operation.equals("BETWEEN")) {
-            return doubleCount == 2 && isBigintColumn(operands.getFirst());
+            // The operands omit a NULL bound.
+            boolean isUnsignedWithOneBound =
+                    operands.size() == 2 && operands.getFirst().type().unsigned();
+            return doubleCount == (isUnsignedWithOneBound ? 1 : 2) && isBigintColumn(operands.getFirst());
         }
         return operands.size() == 2
                 && doubleCount == 1

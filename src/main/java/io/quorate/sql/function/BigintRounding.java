@@ -7,7 +7,6 @@ import io.quorate.sql.expression.Expression;
 import io.quorate.sql.syntax.Node;
 import java.math.BigDecimal;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** MySQL compares a BIGINT column with floating-point constants exactly only if the column can store all of them. */
 final class BigintRounding {
@@ -17,30 +16,36 @@ final class BigintRounding {
 
     private final boolean hasParameter;
 
-    /** Ignores the {@code constants} that are not floating-point numbers. */
-    private BigintRounding(ColumnType columnType, List<Expression> constants, boolean hasParameter) {
-        this.hasParameter = hasParameter;
-        List<Expression> doubles = constants.stream()
-                .filter(constant -> constant.getKind().isFloatingPoint())
+    /** Ignores the arguments of {@code call} that are not floating-point numbers. */
+    private BigintRounding(FunctionCall call) {
+        hasParameter = call.syntax().containsNode(Node.Parameter.class::isInstance);
+        ColumnType columnType = call.getArgument(0).type();
+        boolean hasUserVariable = hasUserVariable(call);
+        // Beside a NULL bound, MySQL rounds unless the other bound exceeds the signed range.
+        double lowestExactConstant =
+                call.arguments().stream().anyMatch(Expression::isNullLiteral) ? 0x1p63 : Double.NEGATIVE_INFINITY;
+        List<Expression> doubles = call.arguments().stream()
+                .filter(constant -> constant.getKind().isFloatingPoint() && !constant.isNullLiteral())
                 .toList();
         storesAllConstants = Expression.deriveFrom(
                         doubles,
                         ColumnType.BIGINT,
-                        (row, context) -> Conversions.fromBoolean(doubles.stream()
-                                .allMatch(constant -> canStore(columnType, constant.evaluate(row, context)))))
+                        (row, context) -> Conversions.fromBoolean(!hasUserVariable
+                                && doubles.stream()
+                                        .allMatch(constant -> constant.evaluate(row, context) instanceof Number number
+                                                && number.doubleValue() >= lowestExactConstant
+                                                && canStore(columnType, number.doubleValue()))))
                 .cacheIfConstant();
     }
 
-    static BigintRounding ofConstant(ColumnType columnType, Expression constant) {
-        return new BigintRounding(columnType, List.of(constant), false);
+    /** For a {@code call} of IN, BETWEEN or NULLIF, in which MySQL converts no parameter, or one with a user variable. */
+    static BigintRounding ofList(FunctionCall call) {
+        return new BigintRounding(call);
     }
 
-    /** For a {@code call} of IN or BETWEEN, in which MySQL converts no parameter of a prepared statement. */
-    static BigintRounding ofList(FunctionCall call) {
-        return new BigintRounding(
-                call.getArgument(0).type(),
-                call.arguments(),
-                call.syntax().containsNode(Node.Parameter.class::isInstance));
+    /** MySQL converts no user variable to the type of the column, in any comparison. */
+    static boolean hasUserVariable(FunctionCall call) {
+        return call.syntax().containsNode(Node.UserVariable.class::isInstance);
     }
 
     /** Rounds an integer {@code operand} to a double, unless the column can store all constants. */
@@ -59,11 +64,7 @@ final class BigintRounding {
         });
     }
 
-    private static boolean canStore(ColumnType columnType, @Nullable Object value) {
-        if (!(value instanceof Number number)) {
-            return false;
-        }
-        double constant = number.doubleValue();
+    private static boolean canStore(ColumnType columnType, double constant) {
         return constant == Math.rint(constant)
                 && (columnType.unsigned()
                         ? constant >= 0 && constant < 0x1p64

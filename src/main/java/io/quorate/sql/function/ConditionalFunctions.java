@@ -39,14 +39,14 @@ final class ConditionalFunctions {
 
     /** Tests a value that has been evaluated once for equality with another expression. */
     private record EqualityTest(Expression valueKey, Expression candidateKey) {
-        static EqualityTest of(Expression operand, Expression candidate, String operation) {
+        static EqualityTest of(FunctionCall call, Expression operand, Expression candidate, String operation) {
             Comparison comparison = Comparison.of(List.of(operand, candidate), operation);
             // This refuses a literal that cannot be converted, which the key of the evaluated value would only do for a
             // row.
             comparison.convertOperand(operand);
             Expression value = operand.withEvaluator((row, _) -> row[0]).markVolatile();
             if (comparison.domain() == Comparison.Domain.BIGINT) {
-                value = BigintRounding.ofConstant(operand.type(), candidate).roundOperand(value);
+                value = BigintRounding.ofList(call).roundOperand(value);
             }
             return new EqualityTest(comparison.createKey(value), comparison.createKey(candidate));
         }
@@ -73,7 +73,7 @@ final class ConditionalFunctions {
         Expression operand = MixedSignedness.guardOperand(
                 call, call.getArgument(0), listConditions(call, 1).toList());
         List<EqualityTest> tests = listConditions(call, 1)
-                .map(candidate -> EqualityTest.of(operand, candidate, "CASE"))
+                .map(candidate -> EqualityTest.of(call, operand, candidate, "CASE"))
                 .toList();
         return bindBranches(call, 1, (row, context) -> {
             Object value = operand.evaluate(row, context);
@@ -208,7 +208,7 @@ final class ConditionalFunctions {
     private static Expression bindNullIf(FunctionCall call) {
         Expression operand = call.getArgument(0);
         call.arguments().forEach(argument -> Conversions.refuseBitOrYear(argument, "an argument of NULLIF"));
-        EqualityTest test = EqualityTest.of(operand, call.getArgument(1), call.getName());
+        EqualityTest test = EqualityTest.of(call, operand, call.getArgument(1), call.getName());
         checkNullIfOperands(operand, call.getArgument(1));
         Predicates.checkDateLiteral(call, 1, test.candidateKey());
         // MySQL converts a year to text here, so a difference of the result can be negative.

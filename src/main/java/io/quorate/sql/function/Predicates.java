@@ -86,7 +86,8 @@ final class Predicates {
         }
         Comparison comparison = Comparison.of(call.arguments(), call.getName());
         Stream<Expression> operands = AssignedYears.convertOperands(call).arguments().stream();
-        if (comparison.domain() == Comparison.Domain.BIGINT && call.getName().equals("BETWEEN")) {
+        if (comparison.domain() == Comparison.Domain.BIGINT
+                && (call.getName().equals("BETWEEN") || BigintRounding.hasUserVariable(call))) {
             operands = operands.map(BigintRounding.ofList(call)::roundOperand);
         }
         Expression[] keys = operands.map(comparison::createKey).toArray(Expression[]::new);
@@ -279,7 +280,7 @@ final class Predicates {
         List<Expression> keys = candidates.stream().map(comparison::createKey).toList();
         checkDateList(call, comparison, keys);
         boolean roundsColumn = comparison.domain() == Comparison.Domain.BIGINT
-                && call.arguments().size() > 2;
+                && (call.arguments().size() > 2 || BigintRounding.hasUserVariable(call));
         return bindKeyMembership(
                 comparison.createKey(roundsColumn ? BigintRounding.ofList(call).roundOperand(operand) : operand), keys);
     }
