@@ -12,6 +12,10 @@ Expressions from before group version 3 keep their results.
 
 `INSERT ... SELECT` also stores `MIN` and `MAX` as text. Under `DISTINCT` or `GROUP BY`, or from the target table, MySQL can copy such values from a temporary table instead, and Quorate assumes that it does.
 
+**Open.** A model that tested the fix compared 273 statements with MySQL, and 15 that Quorate accepts differ. MySQL stores a grouped `DATE(dt)` as 20240131000000.
+It refuses `MAX(d)` grouped by the primary key, and a subquery of a derived `DATE` literal, with 1265. The first two appear to depend on whether its plan has a temporary table. No fix was tried;
+`insertsGroupedDateIntoInteger` is the expected failure.
+
 **Cost.** A program that copied a `DATE` column to an integer column must add 0, as in MySQL.
 
 **Tests.** `ConversionErrorTest`, and `StoredYearUpgradeTest.keepsDateInOldIntegerColumnAfterUpgradeAndReload`.

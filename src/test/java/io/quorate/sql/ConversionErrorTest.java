@@ -2,6 +2,7 @@ package io.quorate.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorate.testing.ExpectedFailure;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -43,6 +44,22 @@ class ConversionErrorTest extends EngineTestBase {
         assertThat(first.execute("INSERT INTO u (b) SELECT MAX(d) FROM g")).isEqualTo("error 1265");
         assertThat(first.execute("INSERT INTO u (b) SELECT MAX(d) FROM g GROUP BY n"))
                 .isEqualTo("ok 1");
+    }
+
+    @Test
+    void insertsGroupedDateIntoInteger() {
+        first.executeAll(
+                "CREATE TABLE s (id INT PRIMARY KEY, dt DATETIME)",
+                "INSERT INTO s VALUES (1, '2024-01-31 10:11:12')",
+                "CREATE TABLE u (b BIGINT)",
+                "INSERT INTO u SELECT DATE(dt) FROM s GROUP BY DATE(dt)");
+        String stored = first.execute("SELECT b FROM u");
+        String reply = first.execute("INSERT INTO u SELECT MAX(d) FROM g GROUP BY id");
+
+        ExpectedFailure.assertStillFails(
+                "bug-conversion-errors-of-fresh-seeds", () -> assertThat(stored).isEqualTo("20240131000000"));
+        ExpectedFailure.assertStillFails(
+                "bug-conversion-errors-of-fresh-seeds", () -> assertThat(reply).isEqualTo("error 1265"));
     }
 
     @ParameterizedTest
