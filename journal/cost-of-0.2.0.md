@@ -31,6 +31,7 @@ The write gaps were 101, 136 and 91 ms, against 94, 118 and 90. All six were cor
 - A cut-over gives its whole grace period to a node that is catching up.
 - A router partition of over 10 s rolls back its transactions, and a refused `ROLLBACK`, `SET` or `USE` closes its connection.
 - Three voters that a tool has changed need `group repair`, and a node with another node's volume does not start.
+- A node is not removed or drained if the remaining majority needs a stalled one. A connection whose `SET autocommit = 1` failed is closed at its next implicit transaction.
 - During a build, costly large transactions are answered later. An import verifies again after its source fails over.
 - Dropping the last key of a table can take several times as long.
 

@@ -190,9 +190,15 @@ Recorded by their author. No assertion changed. `NodeStorageTest.keepsTablesThat
 and `ReleasedDataIT.archivesTheDataOfThisBuild` leaves the storage ids out of an archive, because a node refuses a directory of another owner.
 
 `EmptyScanTest.skipsAssignmentOfColumnBeforeFalseVariable` lost its expected-failure wrapper with the fix, and asserts the same value. `HeldRequestsTest.sendLargeQuery` gained a parameter
-for new cases; its existing caller sends the same bytes. No second model has reviewed these two changes.
+for new cases; its existing caller sends the same bytes.
 
 ## Reloads without the version comment
 
 A reviewer found that the version comment selects the old rules by itself, so three tests of `StoredYearUpgradeTest` no longer covered the rewrites of `PortableExpression`.
 `printsDefinitionThatAcceptsTheRowsOfAnOldTable`, `printsConstantsWithTheirOldMeaning` and `reloadsListWithInvalidDates` now run with and without the comment, with the same assertions. Recorded by their author.
+
+## Review of the changes from e8da9016 to d6916364
+
+Five models that did not write them read the changed tests, without running them. They found no weakened assertion, and the lost coverage above.
+The old `SAVEPOINT` case of `RelaySessionTest` was wrong, because it required the bug. `UsageIT.submitPostponed` gained an id parameter.
+No test sends a `START` with an outdated `expected_restore_id` to a real node.
