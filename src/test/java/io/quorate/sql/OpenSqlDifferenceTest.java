@@ -33,9 +33,30 @@ class OpenSqlDifferenceTest extends EngineTestBase {
         assertKnownDifference("SELECT COUNT(*) FROM u WHERE n IN ('2.5', 1.5e18, 3e0)", "2");
     }
 
-    private void assertKnownDifference(String statement, String expectedReply) {
-        String reply = first.execute(statement);
+    @Test
+    void rejectsHighPriorityInDerivedTable() {
+        assertKnownDifference(
+                "SELECT a.v, b.v FROM ((SELECT 2 AS v)) a CROSS JOIN ((SELECT HIGH_PRIORITY 0 AS v)) AS b ORDER BY 1, 2",
+                "error 1234");
+    }
 
+    @Test
+    void keepsTypeOfUserVariableFromPreparation() {
+        first.executeAll(
+                "CREATE TABLE u (n BIGINT)",
+                "INSERT INTO u VALUES (1500000000000000000), (1500000000000000001)",
+                "SET @d = 5");
+        var statement = first.prepare("SELECT COUNT(*) FROM u WHERE n = @d");
+        first.executeAll("SET @d = 1.5e18");
+
+        assertDifferentReply(first.execute(statement), "1");
+    }
+
+    private void assertKnownDifference(String statement, String expectedReply) {
+        assertDifferentReply(first.execute(statement), expectedReply);
+    }
+
+    private static void assertDifferentReply(String reply, String expectedReply) {
         ExpectedFailure.assertStillFails(
                 "bug-unchecked-constants-and-ambiguous-default",
                 () -> assertThat(reply).isEqualTo(expectedReply));
