@@ -17,6 +17,7 @@
 **Rejected by reasoning.** The group's name in the id: every node would refuse its own data after a group is renamed in the cluster file.
 
 **Cost.** A directory that is handed to a node of another name, or kept under credentials with a new `cluster-id`, needs its id files deleted. The error says so.
+Three reproductions of extra rows copy one node's tables to the others, so their setup must now omit the id file.
 
 **Limit.** A directory that only an earlier release has used has no id. The first node of this release that opens it becomes its owner, also if that is the wrong one.
 

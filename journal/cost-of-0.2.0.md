@@ -22,6 +22,9 @@ The host was busy during the first pair. All six were correct, and none met the 
 Against 3be91d7, the new layout came after 12.3, 13.1 and 12.0 s, and with 6b45cd6 after 11.8, 11.1 and 10.9 s: about 10% later, with 5% more processor time.
 The write gaps were 101, 136 and 91 ms, against 94, 118 and 90. All six were correct, and none met the latency limits.
 
+Against 0d7a513, the new layout came after 13.0, 11.8 and 10.9 s, and with 6b45cd6 after 12.7, 11.5 and 11.0 s; the median processor time was 2% higher.
+The write gaps were 104, 115 and 88 ms, against 109, 123 and 93. All six were correct, and all missed the limit on the ratio of write latencies.
+
 ## Availability
 
 - A replica refuses reads and logins after 30 s of lag or silence.

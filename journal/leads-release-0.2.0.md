@@ -2,7 +2,7 @@
 
 On e8da901, a model that wrote no fix recorded 944,364 operations, 54 faults and three restored backups. Its checker detected 13 of 13 doctored records.
 The only violation was [a repair that did not end](bug-repair-never-ends-under-ddl.md). Another ran three rolling upgrades from 6b45cd6 under load and migrations; every row matched.
-Other such models found no violation in 1,462,363 operations and 115 faults on df92057, without repairs, and in 352,259 operations and 22 faults on d691636, with them.
+Other such models found no violation in 1,462,363 operations and 115 faults on df92057, without repairs, and in 352,259 operations and 22 faults on d691636 and 586,937 operations and 44 faults on 0d7a513, with them.
 That checker runs one group.
 
 Seen once:

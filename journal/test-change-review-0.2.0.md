@@ -195,7 +195,7 @@ for new cases; its existing caller sends the same bytes.
 ## Reloads without the version comment
 
 A reviewer found that the version comment selects the old rules by itself, so three tests of `StoredYearUpgradeTest` no longer covered the rewrites of `PortableExpression`.
-`printsDefinitionThatAcceptsTheRowsOfAnOldTable`, `printsConstantsWithTheirOldMeaning` and `reloadsListWithInvalidDates` now run with and without the comment, with the same assertions. Recorded by their author.
+`printsDefinitionThatAcceptsTheRowsOfAnOldTable`, `printsConstantsWithTheirOldMeaning` and `reloadsListWithInvalidDates` now run with and without the comment, with the same assertions. A second model read them and found them stricter.
 
 ## Review of the changes from e8da9016 to d6916364
 
