@@ -21,12 +21,14 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Opens the data directory of each release. Each is from a one-node group that was killed during a backfill. */
 class ReleasedDataIT {
     private static final Path ARCHIVE_DIRECTORY = Path.of("src/test/resources/released-data");
+    private static final Path BACKUP_ARCHIVE_DIRECTORY = Path.of("src/test/resources/released-backups");
     private static final String RELEASE_PROPERTY = "released.data.version";
     private static final String GROUP = "g1";
     private static final String NODE = "g1-n1";
@@ -104,9 +106,28 @@ class ReleasedDataIT {
                 .filter(path -> path.toFile().getName().startsWith("storage-id-"))
                 .forEach(Directories::deleteRecursively);
 
-        Path archive = ARCHIVE_DIRECTORY.resolve(System.getProperty(RELEASE_PROPERTY) + ".zip");
+        writeArchive(getDataDirectory(), ARCHIVE_DIRECTORY, "/data");
+    }
+
+    /** {@code BackupIT} restores the result. Run it like {@link #archivesTheDataOfThisBuild}. */
+    @Test
+    @EnabledIfSystemProperty(named = RELEASE_PROPERTY, matches = ".+")
+    void archivesABackupOfThisBuild(@TempDir Path backup) throws Exception {
+        cluster.getCluster().startAll(TIMEOUT);
+        cluster.executeSql(
+                GROUP,
+                "CREATE DATABASE shop",
+                "CREATE TABLE shop.items (id INT PRIMARY KEY, label VARCHAR(64), KEY by_label (label))",
+                "INSERT INTO shop.items VALUES (1, 'oak'), (2, 'elm'), (3, NULL)");
+        cluster.runJsonCommand("backup", "create", GROUP, backup.toString());
+
+        writeArchive(backup, BACKUP_ARCHIVE_DIRECTORY, "/backup");
+    }
+
+    private static void writeArchive(Path source, Path archiveDirectory, String archivedPath) throws IOException {
+        Path archive = archiveDirectory.resolve(System.getProperty(RELEASE_PROPERTY) + ".zip");
         try (FileSystem files = FileSystems.newFileSystem(archive, Map.of("create", true))) {
-            Directories.copyRecursively(getDataDirectory(), files.getPath("/data"));
+            Directories.copyRecursively(source, files.getPath(archivedPath));
         }
     }
 

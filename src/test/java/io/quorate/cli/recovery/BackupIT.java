@@ -92,7 +92,7 @@ class BackupIT {
     }
 
     @ParameterizedTest
-    @CsvSource({"0.1.0, false", "6b45cd6, true"})
+    @CsvSource({"0.1.0, false", "6b45cd6, true", "0.2.0, true"})
     void verifiesAndRestoresBackupOfEachRelease(String release, boolean isConfirmed) throws Exception {
         try (FileSystem archive =
                 FileSystems.newFileSystem(Path.of("src/test/resources/released-backups", release + ".zip"))) {
