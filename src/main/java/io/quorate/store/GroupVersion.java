@@ -18,9 +18,11 @@ public enum GroupVersion {
     /** Commit 6b45cd6, which reports itself as 0.1.0. */
     V2(2),
     /** Release 0.2.0. */
-    V3(3);
+    V3(3),
+    /** The release after 0.2.0. */
+    V4(4);
 
-    public static final GroupVersion LATEST = V3;
+    public static final GroupVersion LATEST = V4;
 
     private static final String REFUSAL_SUFFIX = "; upgrade every node of the group";
 
