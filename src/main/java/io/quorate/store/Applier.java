@@ -11,6 +11,7 @@ import io.quorate.store.catalog.CatalogChange;
 import io.quorate.store.catalog.CatalogEditor;
 import io.quorate.store.payload.CatalogEntry;
 import io.quorate.store.payload.CheckEntry;
+import io.quorate.store.payload.PayloadHeader;
 import io.quorate.store.payload.PayloadKind;
 import io.quorate.store.payload.SessionResult;
 import java.util.EnumMap;
@@ -121,13 +122,14 @@ public final class Applier {
             return ApplyResult.BLOCKED;
         }
         ByteReader body = new ByteReader(payload);
-        PayloadKind kind = PayloadKind.readHeader(body);
+        PayloadHeader header = PayloadHeader.read(body);
+        PayloadKind kind = header.kind();
         ApplyResult result;
         try {
             result = switch (kind) {
                 case WRITE -> applyWrite(index, body);
                 case CATALOG -> applyCatalogEntry(index, CatalogEntry.decode(body));
-                case CHECK -> applyCheckEntry(index, CheckEntry.decode(body));
+                case CHECK -> applyCheckEntry(index, header, CheckEntry.decode(body));
                 case GROUP_VERSION -> raiseGroupVersion(GroupVersion.fromNumber(body.readByte()));
                 case MIGRATION, ACCOUNT, IMPORT ->
                     requireNonNull(handlers.get(kind), () -> "no handler for payload kind " + kind)
@@ -139,7 +141,7 @@ public final class Applier {
             result = ApplyResult.BLOCKED;
         }
         if (!(result instanceof ApplyResult.Blocked)) {
-            appliedIndex = index;
+            advanceIndex(index, header);
         }
         if (staged == null && getStagedWrites() != null) {
             // A node that is being promoted steps down only once this is visible.
@@ -152,6 +154,11 @@ public final class Applier {
     public void skipEntry(long index) {
         checkIndex(index);
         appliedIndex = index;
+    }
+
+    private void advanceIndex(long index, PayloadHeader header) {
+        appliedIndex = index;
+        getTables().getCommitTime().raiseTime(header.commitTimeMicros());
     }
 
     private void checkIndex(long index) {
@@ -170,13 +177,13 @@ public final class Applier {
         return ApplyResult.APPLIED;
     }
 
-    private ApplyResult applyCheckEntry(long index, CheckEntry entry) {
+    private ApplyResult applyCheckEntry(long index, PayloadHeader header, CheckEntry entry) {
         if (entry.state().length > 0) {
             checkStateListener.accept(entry.state(), index);
             batch.putMetadata(CheckEntry.STATE_KEY, entry.state());
         }
         if (entry.viewId() != CheckEntry.NO_VIEW && getStagedWrites() == null) {
-            appliedIndex = index;
+            advanceIndex(index, header);
             writeBatch();
             checkListener.accept(entry.viewId());
         }
@@ -315,6 +322,7 @@ public final class Applier {
     public void writeBatch() {
         getTables().finishCaptures(batch);
         getTables().getCounters().writeChanges(batch);
+        getTables().getCommitTime().writeChange(batch);
         if (appliedIndex != store.getAppliedIndex()) {
             batch.putMetadata(Database.APPLIED_INDEX_KEY, appliedIndex);
         }

@@ -6,6 +6,7 @@ import io.quorate.schema.DefinitionCodec;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.TableDefinition;
+import io.quorate.store.payload.PayloadHeader;
 import io.quorate.store.payload.PayloadKind;
 
 /**
@@ -91,6 +92,6 @@ public enum GroupVersion {
     public byte[] encodeEntry() {
         ByteWriter writer = PayloadKind.GROUP_VERSION.startPayload();
         writer.writeByte(number);
-        return writer.toByteArray();
+        return isAtLeast(V4) ? PayloadHeader.copyWithTimeField(writer.toByteArray()) : writer.toByteArray();
     }
 }

@@ -2,6 +2,9 @@ package io.quorate.store;
 
 import io.quorate.schema.TableDefinition;
 import io.quorate.store.catalog.Catalog;
+import io.quorate.store.payload.PayloadHeader;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.SortedMap;
@@ -28,6 +31,13 @@ public final class ReadView implements AutoCloseable {
 
     public long getAppliedIndex() {
         return version.appliedIndex;
+    }
+
+    /** Returns the commit time of the last entry that this view shows, or null below group version 4. */
+    public @Nullable Instant findCommitTime() {
+        return version.commitTimeMicros == PayloadHeader.NO_COMMIT_TIME
+                ? null
+                : Instant.EPOCH.plus(version.commitTimeMicros, ChronoUnit.MICROS);
     }
 
     /** Returns whether this view holds the data of {@code table}, a definition that may come from a later catalog. */

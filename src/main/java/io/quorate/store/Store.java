@@ -139,6 +139,11 @@ public final class Store implements AutoCloseable {
         return version.appliedIndex;
     }
 
+    /** Returns the commit time at the applied index in microseconds since 1970, or 0 below group version 4. */
+    public long getCommitTimeMicros() {
+        return version.commitTimeMicros;
+    }
+
     /** Returns the version of the last applied entry. After a restart it can be lower until the log is replayed. */
     public GroupVersion getGroupVersion() {
         return applier.getGroupVersion();

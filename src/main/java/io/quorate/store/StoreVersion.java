@@ -19,6 +19,7 @@ final class StoreVersion extends ReferenceCounted {
     final KeyspaceSet keyspaces;
     final Catalog catalog;
     final long appliedIndex;
+    final long commitTimeMicros;
     final List<PendingCheck> pendingChecks;
     final Snapshot snapshot;
     private final long sequence;
@@ -29,6 +30,7 @@ final class StoreVersion extends ReferenceCounted {
             KeyspaceSet keyspaces,
             Catalog catalog,
             long appliedIndex,
+            long commitTimeMicros,
             List<PendingCheck> pendingChecks) {
         database.retain();
         keyspaces.retain();
@@ -38,6 +40,7 @@ final class StoreVersion extends ReferenceCounted {
         this.keyspaces = keyspaces;
         this.catalog = catalog;
         this.appliedIndex = appliedIndex;
+        this.commitTimeMicros = commitTimeMicros;
         this.snapshot = database.getRocksDb().getSnapshot();
         this.sequence = snapshot.getSequenceNumber();
         this.readOptions = new ReadOptions().setSnapshot(snapshot);

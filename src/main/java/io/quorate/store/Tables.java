@@ -8,6 +8,7 @@ import io.quorate.schema.SqlException;
 import io.quorate.schema.TableDefinition;
 import io.quorate.store.catalog.Catalog;
 import io.quorate.store.catalog.CatalogEditor;
+import io.quorate.store.payload.PayloadHeader;
 import io.quorate.store.payload.RowChange;
 import io.quorate.store.payload.WriteEntryBuilder.TableHeader;
 import java.util.ArrayList;
@@ -27,6 +28,7 @@ final class Tables {
 
     private final Database database;
     private final AutoIncrementCounters counters;
+    private final LastCommitTime commitTime;
     private final Map<Long, TableWriter> writers = new HashMap<>();
     private final Map<Long, CaptureHook> hooks = new ConcurrentSkipListMap<>();
     private Catalog catalog;
@@ -42,6 +44,7 @@ final class Tables {
     Tables(Database database) {
         this.database = database;
         counters = new AutoIncrementCounters(database);
+        commitTime = new LastCommitTime(database);
         catalog = CatalogRecords.readCatalog(database);
         lastId = database.readNumber(LAST_ID_KEY);
         stagedWrites = StagedWrites.loadState(database, catalog);
@@ -88,6 +91,10 @@ final class Tables {
 
     AutoIncrementCounters getCounters() {
         return counters;
+    }
+
+    LastCommitTime getCommitTime() {
+        return commitTime;
     }
 
     /** Thread-safe. */
@@ -235,7 +242,8 @@ final class Tables {
                 readableKeyspaces.getKeyspace(table.primaryKey().keyspaceId()).enableRowCache();
             }
         }
-        return new StoreVersion(database, readableKeyspaces, catalog, appliedIndex, pendingChecks);
+        return new StoreVersion(
+                database, readableKeyspaces, catalog, appliedIndex, commitTime.getMicros(), pendingChecks);
     }
 
     /** Returns a version without tables from before {@code cutOver}, because a restart has lost the real one. */
@@ -246,6 +254,7 @@ final class Tables {
                 keyspaces,
                 new Catalog(cutOver.schemaVersion(), Map.of(), Map.of()),
                 cutOver.logIndex() - 1,
+                PayloadHeader.NO_COMMIT_TIME,
                 List.of());
         keyspaces.release();
         return version;

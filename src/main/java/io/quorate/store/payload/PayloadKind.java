@@ -5,7 +5,7 @@ import io.quorate.schema.ByteWriter;
 import io.quorate.store.StoreException;
 import java.util.List;
 
-/** The kinds of log entry payloads. A payload starts with the format version and the code of its kind. */
+/** The kinds of log entry payloads. A payload starts with a {@link PayloadHeader}. */
 public enum PayloadKind {
     WRITE(1),
     CATALOG(2),
@@ -15,7 +15,6 @@ public enum PayloadKind {
     CHECK(6),
     IMPORT(7);
 
-    private static final int FORMAT_VERSION = 1;
     private static final List<PayloadKind> KINDS = List.of(values());
 
     private final int code;
@@ -31,14 +30,19 @@ public enum PayloadKind {
 
     ByteWriter startPayload(int expectedBytes) {
         ByteWriter writer = new ByteWriter(expectedBytes);
-        writer.writeByte(FORMAT_VERSION);
-        writer.writeByte(code);
+        PayloadHeader.writeWithoutTime(this, writer);
         return writer;
     }
 
     public static PayloadKind readHeader(ByteReader reader) {
-        reader.checkFormatVersion("log entry payload", FORMAT_VERSION);
-        int code = reader.readByte();
+        return PayloadHeader.read(reader).kind();
+    }
+
+    int getCode() {
+        return code;
+    }
+
+    static PayloadKind fromCode(int code) {
         for (PayloadKind kind : KINDS) {
             if (kind.code == code) {
                 return kind;
