@@ -59,7 +59,7 @@ final class LocalBuild {
                 stage.plan().source(),
                 stage.plan().target(),
                 zone,
-                stage.plan().hasRule(MigrationPlan.Rule.EXACT_VALUES),
+                stage.plan().selectValueCheck(),
                 conversionVersion));
         setControls(controls);
     }

@@ -69,8 +69,16 @@ public record Migration(
         return new Migration(spec, attempt, attemptIndex, submittedAt, controls, stage, wasPostponed, ids);
     }
 
-    Migration createNextAttempt(long index, Instant time) {
+    Migration createNextAttempt(long index, Instant time, DataLossPolicy policy) {
         Controls resumed = controls.applyAction(Controls.Action.RESUME, 0);
-        return new Migration(spec, attempt + 1, index, time, resumed, new Stage.Queued(), wasPostponed, attachedIds);
+        return new Migration(
+                spec.withDataLossPolicy(policy),
+                attempt + 1,
+                index,
+                time,
+                resumed,
+                new Stage.Queued(),
+                wasPostponed,
+                attachedIds);
     }
 }

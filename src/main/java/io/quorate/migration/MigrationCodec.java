@@ -135,20 +135,31 @@ final class MigrationCodec {
         if (spec.revertedId() != null) {
             writer.writeString(spec.revertedId());
         }
-        writer.writeBoolean(spec.waitOnConflict());
+        // Before group version 4 the policy's code is 0, so this byte is a boolean.
+        writer.writeByte((spec.dataLossPolicy().getCode() << 1) | (spec.waitOnConflict() ? 1 : 0));
     }
 
     static MigrationSpec readSpec(ByteReader reader) {
+        String id = reader.readString();
+        long tableId = reader.readVarLong();
+        String database = reader.readString();
+        String table = reader.readString();
+        String statement = reader.readString();
+        String defaultDatabase = reader.readString();
+        ZoneId zone = ZoneId.of(reader.readString());
+        String revertedId = reader.readBoolean() ? reader.readString() : null;
+        int options = reader.readByte();
         return new MigrationSpec(
-                reader.readString(),
-                reader.readVarLong(),
-                reader.readString(),
-                reader.readString(),
-                reader.readString(),
-                reader.readString(),
-                ZoneId.of(reader.readString()),
-                reader.readBoolean() ? reader.readString() : null,
-                reader.readBoolean());
+                id,
+                tableId,
+                database,
+                table,
+                statement,
+                defaultDatabase,
+                zone,
+                revertedId,
+                (options & 1) != 0,
+                DataLossPolicy.fromCode(options >> 1));
     }
 
     static void writeControls(Controls controls, ByteWriter writer) {

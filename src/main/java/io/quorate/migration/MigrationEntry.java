@@ -49,7 +49,11 @@ public sealed interface MigrationEntry {
     record Control(String id, Controls.Action action, long maxRowsPerSecond) implements MigrationEntry {}
 
     /** Queues a rolled-back migration again, unless {@code attempt} has already been retried. */
-    record Retry(String id, int attempt, Instant time) implements MigrationEntry {}
+    record Retry(String id, int attempt, Instant time, DataLossPolicy dataLossPolicy) implements MigrationEntry {
+        public Retry(String id, int attempt, Instant time) {
+            this(id, attempt, time, DataLossPolicy.DEFAULT);
+        }
+    }
 
     /** The primary appends it only while it holds the table's writes and its own shadow table is ready. */
     record CutOver(String id, long buildId, Instant time, List<String> leftOutNodes, long copiedRowCount)

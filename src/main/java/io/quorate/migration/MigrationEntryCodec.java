@@ -32,7 +32,7 @@ final class MigrationEntryCodec {
     private static final int ROLLBACK = 6;
     private static final int PREPARE = 7;
     private static final int ATTACH = 8;
-    /** Precedes the tag of an entry whose plan has the extended form, and of a cut-over with a row count. */
+    /** Precedes the tag of an entry whose plan has the extended form, a cut-over with a row count, or a retry with a policy. */
     private static final int EXTENDED = 9;
 
     private static final int NUMBERING_CHECKPOINT = 10;
@@ -51,7 +51,8 @@ final class MigrationEntryCodec {
     private static void writeEntry(MigrationEntry entry, ByteWriter writer) {
         boolean extended =
                 entry.findPlan().filter(MigrationCodec::needsExtendedForm).isPresent()
-                        || (entry instanceof CutOver cutOver && cutOver.copiedRowCount() != 0);
+                        || (entry instanceof CutOver cutOver && cutOver.copiedRowCount() != 0)
+                        || (entry instanceof Retry retry && retry.dataLossPolicy() != DataLossPolicy.DEFAULT);
         if (extended) {
             writer.writeByte(EXTENDED);
         }
@@ -87,6 +88,9 @@ final class MigrationEntryCodec {
                 writeHeader(RETRY, retry.id(), writer);
                 writer.writeVarInt(retry.attempt());
                 writeTime(retry.time(), writer);
+                if (extended) {
+                    writer.writeByte(retry.dataLossPolicy().getCode());
+                }
             }
             case CutOver cutOver -> {
                 writeHeader(CUT_OVER, cutOver.id(), writer);
@@ -151,7 +155,12 @@ final class MigrationEntryCodec {
             case REQUEUE -> new MigrationEntry.Requeue(body.readString(), body.readVarLong());
             case CONTROL ->
                 new Control(body.readString(), Controls.Action.valueOf(body.readString()), body.readVarLong());
-            case RETRY -> new Retry(body.readString(), body.readVarInt(), readTime(body));
+            case RETRY ->
+                new Retry(
+                        body.readString(),
+                        body.readVarInt(),
+                        readTime(body),
+                        extended ? DataLossPolicy.fromCode(body.readByte()) : DataLossPolicy.DEFAULT);
             case CUT_OVER ->
                 new CutOver(
                         body.readString(),

@@ -5,6 +5,7 @@ import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.RowNumberColumn;
 import io.quorate.schema.TableChange;
 import io.quorate.schema.TableDefinition;
+import io.quorate.schema.codec.ValueCheck;
 import io.quorate.store.GroupVersion;
 import java.util.EnumSet;
 import java.util.List;
@@ -27,7 +28,11 @@ public record MigrationPlan(
         /** The table's counter restarts at {@code autoIncrement} or above the largest value, even if that lowers it. */
         RESET_AUTO_INCREMENT,
         /** Rows are converted under {@link ConversionVersion#V3}. Every plan made at group version 3 has this rule. */
-        VERSION_3_CONVERSION
+        VERSION_3_CONVERSION,
+        /** A row does not fit if a value would lose information. From group version 4 on. */
+        LOSSLESS_CONVERSION,
+        /** Like {@link #LOSSLESS_CONVERSION}, and also if a dropped column lacks its initial value. No index is kept. From group version 4 on. */
+        LOSSLESS_DROP
     }
 
     public MigrationPlan(long layoutVersion, TableDefinition source, TableDefinition target, long autoIncrement) {
@@ -36,6 +41,16 @@ public record MigrationPlan(
 
     public boolean hasRule(Rule rule) {
         return rules.contains(rule);
+    }
+
+    public ValueCheck selectValueCheck() {
+        if (hasRule(Rule.LOSSLESS_DROP)) {
+            return ValueCheck.LOSSLESS_WITH_DROPPED_COLUMNS;
+        }
+        if (hasRule(Rule.LOSSLESS_CONVERSION)) {
+            return ValueCheck.LOSSLESS;
+        }
+        return hasRule(Rule.EXACT_VALUES) ? ValueCheck.ROUND_TRIP : ValueCheck.NONE;
     }
 
     public MigrationPlan withRule(Rule rule) {

@@ -23,7 +23,35 @@ public record MigrationSpec(
         String defaultDatabase,
         ZoneId zone,
         @Nullable String revertedId,
-        boolean waitOnConflict) {
+        boolean waitOnConflict,
+        DataLossPolicy dataLossPolicy) {
+    public MigrationSpec(
+            String id,
+            long tableId,
+            String database,
+            String table,
+            String statement,
+            String defaultDatabase,
+            ZoneId zone,
+            @Nullable String revertedId,
+            boolean waitOnConflict) {
+        this(
+                id,
+                tableId,
+                database,
+                table,
+                statement,
+                defaultDatabase,
+                zone,
+                revertedId,
+                waitOnConflict,
+                DataLossPolicy.DEFAULT);
+    }
+
+    public MigrationSpec withDataLossPolicy(DataLossPolicy policy) {
+        return new MigrationSpec(
+                id, tableId, database, table, statement, defaultDatabase, zone, revertedId, waitOnConflict, policy);
+    }
 
     /** Returns whether {@code other} asks for the same change of the same table. */
     public boolean hasSameChange(MigrationSpec other) {

@@ -197,7 +197,7 @@ public final class MigrationStateMachine {
     private void applyRetry(long index, Retry retry) {
         Migration migration = getMigration("retry", retry.id());
         if (migration.stage() instanceof Stage.RolledBack && migration.attempt() == retry.attempt()) {
-            enqueueMigration(migration.createNextAttempt(index, retry.time()));
+            enqueueMigration(migration.createNextAttempt(index, retry.time(), retry.dataLossPolicy()));
         }
     }
 

@@ -62,7 +62,9 @@ final class SpaceEstimator {
                 runBytes.accept(keyEffect.keepsOrder() ? 0 : Math.max(entryBytes, compressedBytes));
             } else {
                 builtBytes += keyBytes + overheadBytes;
-                runBytes.accept(change.findIdenticalIndex(index).isPresent() ? 0 : keyBytes);
+                boolean isCopied =
+                        change.findIdenticalIndex(index).isPresent() && !plan.hasRule(MigrationPlan.Rule.LOSSLESS_DROP);
+                runBytes.accept(isCopied ? 0 : keyBytes);
             }
         }
         if (keyEffect == KeyEffect.MAY_COLLIDE) {

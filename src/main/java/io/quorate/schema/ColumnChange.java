@@ -3,10 +3,13 @@ package io.quorate.schema;
 import io.quorate.schema.codec.ValueCodec;
 import io.quorate.schema.collation.CollationKeys;
 import io.quorate.schema.value.ColumnConversion;
+import java.time.ZoneId;
 import java.util.Collections;
 
 /** Classifies the change of one column. Every answer is conservative: it holds for all values of the source type. */
 public record ColumnChange(Column source, Column target) {
+    private static final int EXACT_DOUBLE_DIGIT_COUNT = 15;
+
     /** Returns whether every stored field of the source column is, unchanged, a valid field of the target column. */
     public boolean keepsFields() {
         return hasSameEncoding() && acceptsEveryValue();
@@ -55,6 +58,31 @@ public record ColumnChange(Column source, Column target) {
                         || to.kind() == TypeKind.CHAR
                         || (to.kind() == from.kind() && to.enumValues().containsAll(from.enumValues()));
             case FLOAT, TIMESTAMP -> false;
+        };
+    }
+
+    /** Returns whether a value that fits can lose information, if TIMESTAMP values are converted in {@code zone}. */
+    public boolean mayLoseInformation(ZoneId zone) {
+        return !isReversible() && !isOrderPreservingWidening() && !keepsEveryDigit(zone);
+    }
+
+    /** Covers the lossless conversions whose inverse is unsupported, or lossless only in some time zones. */
+    private boolean keepsEveryDigit(ZoneId zone) {
+        ColumnType from = source.type();
+        ColumnType to = target.type();
+        if (from.kind().isInteger()) {
+            return to.kind() == TypeKind.DOUBLE && from.getMaxValue().precision() <= EXACT_DOUBLE_DIGIT_COUNT;
+        }
+        boolean usesZone = from.kind() == TypeKind.TIMESTAMP || to.kind() == TypeKind.TIMESTAMP;
+        if (!from.kind().isTemporal() || (usesZone && !zone.getRules().isFixedOffset())) {
+            return false;
+        }
+        return switch (to.kind().getFamily()) {
+            case INTEGER, DECIMAL -> !to.kind().isBitOrYear() && to.scale() >= from.scale();
+            case DATETIME, TIMESTAMP -> to.scale() >= from.scale();
+            case DOUBLE -> from.scale() == 0;
+            case TEXT -> true;
+            case FLOAT, BINARY, DATE, TIME, ENUM, JSON -> false;
         };
     }
 

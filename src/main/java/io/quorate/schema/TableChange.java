@@ -1,6 +1,7 @@
 package io.quorate.schema;
 
 import io.quorate.schema.codec.KeyPart;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -182,12 +183,28 @@ public record TableChange(TableDefinition source, TableDefinition target) {
                 && getKeyEffect(index) == KeyEffect.SAME_BYTES;
     }
 
-    /** Returns a description of the data that this change can discard, if any. */
-    public Optional<String> findDataLoss() {
-        Stream<String> droppedColumns = source.declaredColumns().stream()
+    /** Returns the dropped columns that hold data, which a generated or hidden one does not. */
+    public List<Column> listDroppedColumns() {
+        return source.declaredColumns().stream()
                 .filter(column -> !column.isGenerated()
                         && target.findColumnById(column.id()).isEmpty())
-                .map(column -> "column '%s' was dropped".formatted(column.name()));
+                .toList();
+    }
+
+    /** Returns a source column whose values can be rounded, normalized or replaced with generated ones. */
+    public Optional<Column> findLossyColumn(ZoneId zone) {
+        return listColumnChanges()
+                .filter(change -> change.target().isGenerated()
+                        ? !change.source().isGenerated()
+                        : change.mayLoseInformation(zone))
+                .map(ColumnChange::source)
+                .findFirst();
+    }
+
+    /** Returns a description of the data that this change can discard, if any. */
+    public Optional<String> findDataLoss() {
+        Stream<String> droppedColumns =
+                listDroppedColumns().stream().map(column -> "column '%s' was dropped".formatted(column.name()));
         Stream<String> replacedColumns = listColumnChanges()
                 .filter(change ->
                         !change.source().isGenerated() && change.target().isGenerated())

@@ -95,7 +95,7 @@ class PartialFleetIT {
                                 CLUSTER.getConfig().getGroup("g2"),
                                 MigrationApi.CONTROL,
                                 new MigrationApi.ControlRequest(
-                                        "fenced", MigrationApi.Action.RESUME, 0, 1, null, revision, null),
+                                        "fenced", MigrationApi.Action.RESUME, 0, 1, null, false, revision, null),
                                 ClusterFixture.TIMEOUT))
                 .hasMessageContaining("outdated request of rollout fenced");
         runMigrationCommand("cancel", "fenced", "--wait").assertExitCode(1);

@@ -117,7 +117,7 @@ class RestoredRolloutIT {
         MigrationApi.ShowRequest show = new MigrationApi.ShowRequest("delayed");
         long revision = callPrimary(MigrationApi.SHOW, show).rolloutRevision();
         MigrationApi.ControlRequest resume = new MigrationApi.ControlRequest(
-                "delayed", MigrationApi.Action.RESUME, 1, 1, null, revision, MigrationApi.NO_RESTORE_ID);
+                "delayed", MigrationApi.Action.RESUME, 1, 1, null, false, revision, MigrationApi.NO_RESTORE_ID);
         String coordinatorId = CLUSTER.getConfig().getCoordinator(null).id();
 
         CLUSTER.getProcess(coordinatorId).pause();

@@ -18,6 +18,7 @@ import io.quorate.schema.SqlException;
 import io.quorate.schema.StoredExpression;
 import io.quorate.schema.TableDefinition;
 import io.quorate.schema.codec.RowCodec;
+import io.quorate.schema.codec.ValueCheck;
 import io.quorate.schema.value.Binary;
 import io.quorate.schema.value.EnumValue;
 import io.quorate.schema.value.Text;
@@ -203,7 +204,7 @@ class ConversionVersionTest {
     private static Object[] convertRow(MigrationPlan plan, ConversionVersion version, Object... values) {
         byte[] row = new RowCodec(plan.source()).encodeRow(values);
         ByteWriter converted = new ByteWriter();
-        new ShadowPlan(1, plan.source(), plan.target(), ZoneOffset.UTC, false, version)
+        new ShadowPlan(1, plan.source(), plan.target(), ZoneOffset.UTC, ValueCheck.NONE, version)
                 .createConverter()
                 .convertRow(row, 0, row.length, converted);
         return new RowCodec(plan.target()).decodeRow(converted.toByteArray());

@@ -57,6 +57,32 @@ class TableChangeTest {
         }
     }
 
+    /** A lossless conversion keeps every digit and character, whatever its type adds around them. */
+    @Property(tries = 20_000, seed = "1")
+    void classifiesOnlyInjectiveConversionsAsLossless(@ForAll Random random) {
+        RandomSchemas schemas = new RandomSchemas(random);
+        Column source = Column.of(0, "c", schemas.generateType(), false);
+        Column target = source.withType(schemas.generateType());
+        ColumnChange change = new ColumnChange(source, target);
+        if (change.isReversible() || change.mayLoseInformation(ZoneOffset.UTC)) {
+            return;
+        }
+        Column sourceText = source.withType(ColumnType.ofVarchar(200, Collation.DEFAULT));
+        for (int i = 0; i < 12; i++) {
+            Object value = schemas.generateValue(source.type());
+            Object converted = convertOrNull(value, source, target);
+            if (converted != null) {
+                assertThat(extractDigits(convertOrNull(converted, target, sourceText)))
+                        .as("%s", change)
+                        .isEqualTo(extractDigits(convertOrNull(value, source, sourceText)));
+            }
+        }
+    }
+
+    private static String extractDigits(@Nullable Object text) {
+        return String.valueOf(text).replaceAll("e.*|\\D", "").replaceAll("^0+|0+$", "");
+    }
+
     @Property(tries = 5_000)
     void keepsRowValuesThroughSuccessiveChanges(@ForAll Random random) {
         RandomSchemas schemas = new RandomSchemas(random);

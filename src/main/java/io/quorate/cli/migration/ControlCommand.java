@@ -9,8 +9,10 @@ import io.quorate.cluster.admin.migration.MigrationApi;
 import io.quorate.cluster.admin.migration.MigrationApi.Action;
 import io.quorate.cluster.admin.migration.MigrationReport;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The commands that apply one {@link Action} to a migration and then show it. */
@@ -32,6 +34,16 @@ abstract class ControlCommand extends ShowCommand {
 
     MigrationApi.ControlRequest createRequest(String migrationId) {
         return new MigrationApi.ControlRequest(migrationId, action, 0);
+    }
+
+    /** Returns the guard for the groups of {@code report} that are in {@code state}. */
+    final UncheckedLossGuard createGuard(MigrationReport report, GroupMigration.State state) {
+        return new UncheckedLossGuard(
+                getClient(),
+                report.groups().stream()
+                        .filter(group -> group.state() == state)
+                        .map(group -> getCluster().getGroup(group.group()))
+                        .toList());
     }
 
     @Command(name = "pause", description = "Suspend the backfill and the cut-over, and keep the finished work.")
@@ -64,8 +76,34 @@ abstract class ControlCommand extends ShowCommand {
 
     @Command(name = "retry", description = "Run a rolled-back migration again.")
     static final class Retry extends ControlCommand {
+        @Mixin
+        private DataLossOption dataLoss = new DataLossOption();
+
         Retry() {
             super(Action.RETRY);
+        }
+
+        @Override
+        MigrationApi.ControlRequest createRequest(String migrationId) {
+            return super.createRequest(migrationId).withAcceptDataLoss(dataLoss.isAccepted());
+        }
+
+        @Override
+        void handleMigration(MigrationClient client, String migrationId, List<GroupConfig> groups) {
+            if (!dataLoss.isAccepted()) {
+                MigrationReport report = client.showMigration(migrationId, groups);
+                UncheckedLossGuard guard = createGuard(report, GroupMigration.State.ROLLED_BACK);
+                Optional<String> revertedId = report.findRevertedId();
+                if (revertedId.isEmpty()) {
+                    guard.checkStatement(migrationId, report.database(), report.statement());
+                } else {
+                    String statement = createMigrationClient()
+                            .showMigration(revertedId.get(), groups)
+                            .statement();
+                    guard.checkRevert(migrationId, report.database(), statement);
+                }
+            }
+            super.handleMigration(client, migrationId, groups);
         }
     }
 
@@ -91,6 +129,9 @@ abstract class ControlCommand extends ShowCommand {
                 description = "Report the method, disk space, time and rows that would not fit, and change nothing.")
         private boolean dryRun;
 
+        @Mixin
+        private DataLossOption dataLoss = new DataLossOption();
+
         Revert() {
             super(Action.REVERT);
         }
@@ -106,12 +147,18 @@ abstract class ControlCommand extends ShowCommand {
                     0,
                     0,
                     new MigrationApi.RevertOptions(maxRowsPerSecond, postponeCutOver),
+                    dataLoss.isAccepted(),
                     0,
                     null);
         }
 
         @Override
         void handleMigration(MigrationClient client, String migrationId, List<GroupConfig> groups) {
+            if (!dataLoss.isAccepted()) {
+                MigrationReport report = client.showMigration(migrationId, groups);
+                createGuard(report, GroupMigration.State.COMPLETED)
+                        .checkRevert(MigrationApi.getRevertId(migrationId), report.database(), report.statement());
+            }
             if (!dryRun) {
                 super.handleMigration(client, migrationId, groups);
                 return;

@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -75,6 +76,9 @@ final class StartCommand extends ReportingCommand {
                     "The number of groups that migrate at once (default: as many as the load on their hosts allows).")
     private @Nullable Integer maxConcurrentGroups;
 
+    @Mixin
+    private DataLossOption dataLoss = new DataLossOption();
+
     @Override
     protected void runCommand() {
         if (groupNames == null && getCluster().groups().size() > 1) {
@@ -83,6 +87,10 @@ final class StartCommand extends ReportingCommand {
         }
         List<GroupConfig> groups = selectGroups(groupNames);
         RolloutApi.StartRequest request = createRequest(groups);
+        if (!dataLoss.isAccepted()) {
+            new UncheckedLossGuard(getClient(), groups)
+                    .checkStatement(request.migration().id(), database, statement);
+        }
         if (dryRun) {
             reportDryRun(groups, MigrationApi.DRY_RUN, request.migration());
         } else {
@@ -102,12 +110,13 @@ final class StartCommand extends ReportingCommand {
                 id, () -> "m" + Credentials.generateSecret().substring(0, 10));
         try {
             MigrationRequest migration = new MigrationRequest(
-                    Names.validateName(migrationId),
-                    database,
-                    statement,
-                    postponeCutOver,
-                    maxRowsPerSecond,
-                    onConflict);
+                            Names.validateName(migrationId),
+                            database,
+                            statement,
+                            postponeCutOver,
+                            maxRowsPerSecond,
+                            onConflict)
+                    .withAcceptDataLoss(dataLoss.isAccepted());
             return new RolloutApi.StartRequest(
                     migration,
                     groups.stream().map(GroupConfig::name).toList(),

@@ -151,6 +151,7 @@ record GroupReconciler(GroupGateway gateway, Rollout rollout, GroupTask task, Ro
                             0,
                             0,
                             new MigrationApi.RevertOptions(controls.maxRowsPerSecond(), postponed),
+                            controls.acceptDataLoss(),
                             controls.revision(),
                             getExpectedRestoreId()));
         }
@@ -165,6 +166,7 @@ record GroupReconciler(GroupGateway gateway, Rollout rollout, GroupTask task, Ro
                         postponed,
                         controls.maxRowsPerSecond(),
                         request.onConflict(),
+                        controls.acceptDataLoss(),
                         controls.revision(),
                         getExpectedRestoreId()));
     }
@@ -220,6 +222,7 @@ record GroupReconciler(GroupGateway gateway, Rollout rollout, GroupTask task, Ro
                         task.controls().maxRowsPerSecond(),
                         expectedAttempt,
                         null,
+                        task.controls().acceptDataLoss(),
                         task.controls().revision(),
                         getExpectedRestoreId()));
     }

@@ -37,30 +37,61 @@ record GroupTask(
             long maxRowsPerSecond,
             boolean postponeCutOver,
             boolean cancelled,
+            boolean acceptDataLoss,
             long revision) {
         /** Supplies the revision that a coordinator of an earlier release does not store. */
         Controls {
             revision = Math.max(1, revision);
         }
 
-        static Controls create(long maxRowsPerSecond, boolean postponeCutOver) {
-            return new Controls(false, false, maxRowsPerSecond, postponeCutOver, false, 1);
+        static Controls create(long maxRowsPerSecond, boolean postponeCutOver, boolean acceptDataLoss) {
+            return new Controls(false, false, maxRowsPerSecond, postponeCutOver, false, acceptDataLoss, 1);
         }
 
         Controls applyControl(MigrationApi.ControlRequest request) {
             return replaceWith(
                     switch (request.action()) {
                         case PAUSE ->
-                            new Controls(true, restored, maxRowsPerSecond, postponeCutOver, cancelled, revision);
+                            new Controls(
+                                    true,
+                                    restored,
+                                    maxRowsPerSecond,
+                                    postponeCutOver,
+                                    cancelled,
+                                    acceptDataLoss,
+                                    revision);
                         case RESUME ->
-                            new Controls(false, false, maxRowsPerSecond, postponeCutOver, cancelled, revision);
+                            new Controls(
+                                    false,
+                                    false,
+                                    maxRowsPerSecond,
+                                    postponeCutOver,
+                                    cancelled,
+                                    acceptDataLoss,
+                                    revision);
                         case THROTTLE ->
                             new Controls(
-                                    paused, restored, request.maxRowsPerSecond(), postponeCutOver, cancelled, revision);
-                        case COMPLETE -> new Controls(paused, restored, maxRowsPerSecond, false, cancelled, revision);
+                                    paused,
+                                    restored,
+                                    request.maxRowsPerSecond(),
+                                    postponeCutOver,
+                                    cancelled,
+                                    acceptDataLoss,
+                                    revision);
+                        case COMPLETE ->
+                            new Controls(
+                                    paused, restored, maxRowsPerSecond, false, cancelled, acceptDataLoss, revision);
                         case CANCEL, REVERT ->
-                            new Controls(paused, restored, maxRowsPerSecond, postponeCutOver, true, revision);
-                        case RETRY -> create(maxRowsPerSecond, postponeCutOver);
+                            new Controls(
+                                    paused,
+                                    restored,
+                                    maxRowsPerSecond,
+                                    postponeCutOver,
+                                    true,
+                                    acceptDataLoss,
+                                    revision);
+                        case RETRY ->
+                            create(maxRowsPerSecond, postponeCutOver, acceptDataLoss || request.acceptDataLoss());
                     });
         }
 
@@ -70,7 +101,8 @@ record GroupTask(
         }
 
         Controls withRevision(long newRevision) {
-            return new Controls(paused, restored, maxRowsPerSecond, postponeCutOver, cancelled, newRevision);
+            return new Controls(
+                    paused, restored, maxRowsPerSecond, postponeCutOver, cancelled, acceptDataLoss, newRevision);
         }
     }
 
@@ -184,6 +216,7 @@ record GroupTask(
                 migration.maxRowsPerSecond(),
                 migration.postponeCutOver(),
                 isCancelledAfterStart(migration),
+                controls.acceptDataLoss(),
                 controls.revision() + 1);
         return new GroupTask(group, true, migration.attempt(), current, null, restoreId);
     }
@@ -214,7 +247,13 @@ record GroupTask(
     /** A restored state may lack later decisions of the operator, who must therefore resume the task. */
     GroupTask pauseAfterRestore() {
         Controls paused = controls.replaceWith(new Controls(
-                true, true, controls.maxRowsPerSecond(), controls.postponeCutOver(), controls.cancelled(), 0));
+                true,
+                true,
+                controls.maxRowsPerSecond(),
+                controls.postponeCutOver(),
+                controls.cancelled(),
+                controls.acceptDataLoss(),
+                0));
         return outcome == null ? new GroupTask(group, admitted, attempt, paused, null, restoreId) : this;
     }
 

@@ -44,8 +44,8 @@ public record Rollout(
 
     static Rollout create(RolloutApi.StartRequest request, Instant now) {
         MigrationRequest migration = request.migration();
-        GroupTask.Controls controls =
-                GroupTask.Controls.create(migration.maxRowsPerSecond(), migration.postponeCutOver());
+        GroupTask.Controls controls = GroupTask.Controls.create(
+                migration.maxRowsPerSecond(), migration.postponeCutOver(), migration.acceptDataLoss());
         List<GroupTask> tasks = request.groups().stream()
                 .distinct()
                 .map(group -> GroupTask.createPending(group, controls))
@@ -66,21 +66,25 @@ public record Rollout(
     }
 
     /** Returns the rollout that reverts this one in the groups of {@code selection}. */
-    Rollout createInverse(Predicate<GroupTask> selection, MigrationApi.RevertOptions options, Instant now) {
+    Rollout createInverse(Predicate<GroupTask> selection, MigrationApi.ControlRequest revert, Instant now) {
+        MigrationApi.RevertOptions options = revert.getRevertOptions();
         boolean postponed = options.selectPostponement(migration.postponeCutOver());
         MigrationRequest inverse = new MigrationRequest(
-                MigrationApi.getRevertId(getId()),
-                migration.database(),
-                MigrationApi.REVERT_STATEMENT_PREFIX + migration.statement(),
-                postponed,
-                options.selectRate(migration.maxRowsPerSecond()),
-                migration.onConflict());
+                        MigrationApi.getRevertId(getId()),
+                        migration.database(),
+                        MigrationApi.REVERT_STATEMENT_PREFIX + migration.statement(),
+                        postponed,
+                        options.selectRate(migration.maxRowsPerSecond()),
+                        migration.onConflict())
+                .withAcceptDataLoss(revert.acceptDataLoss());
         List<GroupTask> inverseTasks = tasks.stream()
                 .filter(selection)
                 .map(task -> GroupTask.createPending(
                                 task.group(),
                                 GroupTask.Controls.create(
-                                        options.selectRate(task.controls().maxRowsPerSecond()), postponed))
+                                        options.selectRate(task.controls().maxRowsPerSecond()),
+                                        postponed,
+                                        revert.acceptDataLoss()))
                         .withRestoreId(task.restoreId()))
                 .toList();
         return new Rollout(

@@ -192,9 +192,7 @@ public final class RolloutService {
             });
             if (control.action() == Action.REVERT) {
                 updated = startInverse(updated.createInverse(
-                        selection.and(task -> task.hasEnded(State.COMPLETED)),
-                        control.getRevertOptions(),
-                        clock.instant()));
+                        selection.and(task -> task.hasEnded(State.COMPLETED)), control, clock.instant()));
             }
             return publishRollout(driver.advanceRollout(updated));
         });

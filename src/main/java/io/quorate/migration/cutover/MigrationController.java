@@ -3,6 +3,7 @@ package io.quorate.migration.cutover;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.quorate.migration.Controls;
+import io.quorate.migration.DataLossPolicy;
 import io.quorate.migration.Migration;
 import io.quorate.migration.MigrationPlan;
 import io.quorate.migration.MigrationSpec;
@@ -139,6 +140,7 @@ public final class MigrationController {
 
     private static boolean mayChangeLaterWrites(MigrationSpec spec, MigrationPlan plan) {
         return spec.revertedId() != null
+                && spec.dataLossPolicy() == DataLossPolicy.DEFAULT
                 && plan.getMethod() == MigrationPlan.Method.REWRITE
                 && !plan.hasRule(MigrationPlan.Rule.EXACT_VALUES);
     }

@@ -3,6 +3,7 @@ package io.quorate.migration.shadow;
 import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.KeyEffect;
 import io.quorate.schema.TableChange;
+import io.quorate.schema.codec.ValueCheck;
 import io.quorate.store.KeyspaceName;
 import java.util.ArrayList;
 import java.util.List;
@@ -72,6 +73,8 @@ record ShadowLayout(ShadowPlan plan, List<Part> parts) {
                                     false,
                                     needsUniquenessCheck(change, index),
                                     change.findIdenticalIndex(index)
+                                            // A row that does not fit has an entry in the source index.
+                                            .filter(_ -> plan.valueCheck() != ValueCheck.LOSSLESS_WITH_DROPPED_COLUMNS)
                                             .map(existing -> new KeyspaceName.Index(existing.keyspaceId()))
                                             .orElse(null)));
         }

@@ -18,6 +18,7 @@ import io.quorate.migration.shadow.ShadowPlan;
 import io.quorate.schema.Column;
 import io.quorate.schema.RowNumberColumn;
 import io.quorate.schema.SqlException;
+import io.quorate.schema.codec.ValueCheck;
 import io.quorate.schema.value.Coercion;
 import io.quorate.schema.value.Numbers;
 import io.quorate.sql.metadata.DefinitionFormatter;
@@ -46,7 +47,8 @@ final class DryRunner {
             long tableId,
             long layoutVersion,
             String statement,
-            @Nullable String revertedId) {}
+            @Nullable String revertedId,
+            ValueCheck valueCheck) {}
 
     private record Scan(ScanId id, ConflictScan conflicts, ValueChangeCounter changes) {}
 
@@ -186,7 +188,8 @@ final class DryRunner {
 
     private Scan openScan(MigrationSpec spec, MigrationPlan plan) {
         expiry.cancel(false);
-        ScanId id = new ScanId(spec.tableId(), plan.layoutVersion(), spec.statement(), spec.revertedId());
+        ScanId id = new ScanId(
+                spec.tableId(), plan.layoutVersion(), spec.statement(), spec.revertedId(), plan.selectValueCheck());
         if (unfinishedScan != null && unfinishedScan.id().equals(id)) {
             return unfinishedScan;
         }
@@ -196,7 +199,7 @@ final class DryRunner {
                 plan.usesRowNumbers() ? RowNumberColumn.addWithPlaceholder(plan.source()) : plan.source(),
                 plan.target(),
                 spec.zone(),
-                plan.hasRule(MigrationPlan.Rule.EXACT_VALUES),
+                plan.selectValueCheck(),
                 plan.selectConversionVersion(local.store().getGroupVersion()));
         ValueChangeCounter changes = new ValueChangeCounter();
         unfinishedScan = new Scan(

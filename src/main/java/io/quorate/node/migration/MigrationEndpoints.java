@@ -66,12 +66,12 @@ final class MigrationEndpoints {
         routes.addEndpoint(MigrationApi.CONTROL, request -> runOnPrimary(epoch -> controlMigration(epoch, request)));
         routes.addLongEndpoint(
                 MigrationApi.DRY_RUN,
-                (request, isClientConnected) -> runOnPrimary(_ ->
-                        dryRunner.createReport(createSpec(request), request.maxRowsPerSecond(), isClientConnected)));
+                (request, isClientConnected) -> runOnPrimary(_ -> dryRunner.createReport(
+                        createCheckedSpec(request), request.maxRowsPerSecond(), isClientConnected)));
         routes.addLongEndpoint(
                 MigrationApi.DRY_RUN_REVERT,
                 (request, isClientConnected) -> runOnPrimary(_ -> dryRunner.createReport(
-                        createInverse(request.id()),
+                        createCheckedInverse(request.id(), request.acceptDataLoss()),
                         createRevertControls(request).maxRowsPerSecond(),
                         isClientConnected)));
         routes.addEndpoint(
@@ -79,7 +79,9 @@ final class MigrationEndpoints {
                 request -> runOnPrimary(_ -> dryRunner.estimateMigration(
                         request.revertedId() == null
                                 ? createSpec(request.migration())
-                                : createInverse(request.revertedId()))));
+                                : planner.withDataLossPolicy(
+                                        createInverse(request.revertedId()),
+                                        request.migration().acceptDataLoss()))));
         routes.addEndpoint(MigrationApi.SHOW, request -> runOnPrimary(_ -> showMigration(request.id())));
         routes.addEndpoint(
                 MigrationApi.LIST, _ -> runOnPrimary(_ -> new MigrationApi.MigrationList(describer.describeAll())));
@@ -93,7 +95,7 @@ final class MigrationEndpoints {
                 migrations.get().findById(request.id()).map(Migration::spec).orElse(null);
         if (existing == null) {
             Controls controls = new Controls(false, request.maxRowsPerSecond(), request.postponeCutOver());
-            submitMigration(epoch, createSpec(request), controls, fence, request.rolloutRevision());
+            submitMigration(epoch, createCheckedSpec(request), controls, fence, request.rolloutRevision());
         } else if (!existing.statement().equals(request.statement().strip())
                 || !existing.defaultDatabase().equals(request.database())) {
             throw OperationException.ofRefusal(
@@ -101,6 +103,10 @@ final class MigrationEndpoints {
                             .formatted(request.id(), existing.statement(), existing.defaultDatabase()));
         }
         return showMigration(request.id());
+    }
+
+    private MigrationSpec createCheckedSpec(MigrationRequest request) {
+        return planner.selectDataLossPolicy(createSpec(request), request.acceptDataLoss());
     }
 
     private MigrationSpec createSpec(MigrationRequest request) {
@@ -132,10 +138,16 @@ final class MigrationEndpoints {
                         new MigrationEntry.Control(
                                 id, Controls.Action.valueOf(request.action().name()), request.maxRowsPerSecond()));
             case CANCEL -> cancelMigration(epoch, migration, fence, request.rolloutRevision());
-            case RETRY ->
-                commitControl(epoch, id, fence, new MigrationEntry.Retry(id, migration.attempt(), Instant.now()));
+            case RETRY -> commitControl(epoch, id, fence, createRetry(migration, request.acceptDataLoss()));
             case REVERT -> revertMigration(epoch, request, fence);
         };
+    }
+
+    private MigrationEntry createRetry(Migration migration, boolean acceptDataLoss) {
+        MigrationSpec spec = migration.stage() instanceof Stage.RolledBack
+                ? planner.selectDataLossPolicy(migration.spec(), acceptDataLoss)
+                : migration.spec();
+        return new MigrationEntry.Retry(spec.id(), migration.attempt(), Instant.now(), spec.dataLossPolicy());
     }
 
     private GroupMigration cancelMigration(
@@ -168,6 +180,10 @@ final class MigrationEndpoints {
         return getMigration(id).spec().createInverse(MigrationApi.getRevertId(id));
     }
 
+    private MigrationSpec createCheckedInverse(String id, boolean acceptDataLoss) {
+        return planner.selectDataLossPolicy(createInverse(id), acceptDataLoss);
+    }
+
     private Controls createRevertControls(ControlRequest request) {
         Migration original = getMigration(request.id());
         MigrationApi.RevertOptions options = request.getRevertOptions();
@@ -186,7 +202,12 @@ final class MigrationEndpoints {
                 .isEmpty()) {
             // A revert that has to queue is not planned at its submission, but an impossible one is refused now.
             planner.planChange(spec, Instant.now());
-            submitMigration(epoch, spec, createRevertControls(request), fence, request.rolloutRevision());
+            submitMigration(
+                    epoch,
+                    createCheckedInverse(request.id(), request.acceptDataLoss()),
+                    createRevertControls(request),
+                    fence,
+                    request.rolloutRevision());
         }
         return showMigration(spec.id());
     }

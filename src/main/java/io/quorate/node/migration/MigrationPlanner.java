@@ -1,8 +1,10 @@
 package io.quorate.node.migration;
 
+import io.quorate.cluster.admin.migration.MigrationApi;
 import io.quorate.importer.ImportHost;
 import io.quorate.migration.BuildEstimate;
 import io.quorate.migration.CounterHistory;
+import io.quorate.migration.DataLossPolicy;
 import io.quorate.migration.LocalBuilds;
 import io.quorate.migration.Migration;
 import io.quorate.migration.MigrationPlan;
@@ -33,6 +35,7 @@ import io.quorate.store.catalog.Catalog;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -109,6 +112,45 @@ final class MigrationPlanner {
         return store.getNextAutoIncrement(spec.tableId());
     }
 
+    /**
+     * Returns {@code spec} with the policy for an operator's start, retry or revert. The log cannot record one before group
+     * version 4, so a change that may lose data is then refused unless that is accepted.
+     */
+    MigrationSpec selectDataLossPolicy(MigrationSpec spec, boolean acceptDataLoss) {
+        MigrationSpec selected = withDataLossPolicy(spec, acceptDataLoss);
+        if (!acceptDataLoss && selected.dataLossPolicy() == DataLossPolicy.DEFAULT) {
+            for (TableDefinition source : predictLayouts(spec.tableId())) {
+                predictTarget(spec, source)
+                        .flatMap(target -> DataLossRules.findUnprotectedColumn(new TableChange(source, target), spec))
+                        .ifPresent(column -> {
+                            throw MigrationApi.createUncheckedLossRefusal(spec.id(), column.name());
+                        });
+            }
+        }
+        return selected;
+    }
+
+    /** Like {@link #selectDataLossPolicy}, but refuses nothing. An earlier acceptance remains valid for a retry. */
+    MigrationSpec withDataLossPolicy(MigrationSpec spec, boolean acceptDataLoss) {
+        if (!store.getGroupVersion().isAtLeast(GroupVersion.V4) || spec.dataLossPolicy() == DataLossPolicy.ACCEPT) {
+            return spec;
+        }
+        return spec.withDataLossPolicy(acceptDataLoss ? DataLossPolicy.ACCEPT : DataLossPolicy.REJECT);
+    }
+
+    /** Returns the layouts that the table may have at the start of a new migration, since each earlier one can roll back. */
+    private List<TableDefinition> predictLayouts(long tableId) {
+        List<MigrationSpec> queue = listUnfinished(tableId);
+        List<TableDefinition> layouts = new ArrayList<>();
+        Optional.ofNullable(store.getCatalog().findTable(tableId))
+                .map(RowNumberColumn::removeFrom)
+                .ifPresent(layouts::add);
+        for (MigrationSpec spec : layouts.isEmpty() ? List.<MigrationSpec>of() : queue) {
+            predictTarget(spec, layouts.getLast()).ifPresent(layouts::add);
+        }
+        return layouts;
+    }
+
     /** Returns whether {@code spec} may change its table once the unfinished migrations of that table have completed. */
     boolean predictsChange(MigrationSpec spec) {
         List<MigrationSpec> queue = Stream.concat(listUnfinished(spec.tableId()).stream(), Stream.of(spec))
@@ -169,7 +211,8 @@ final class MigrationPlanner {
     }
 
     MigrationPlan planChange(MigrationSpec spec, Instant time) {
-        return recordFormerKey(planLayout(spec, time)).adaptToGroupVersion(store.getGroupVersion());
+        return recordFormerKey(DataLossRules.addRules(planLayout(spec, time), spec))
+                .adaptToGroupVersion(store.getGroupVersion());
     }
 
     private MigrationPlan planLayout(MigrationSpec spec, Instant time) {
@@ -183,7 +226,7 @@ final class MigrationPlanner {
         if (spec.revertedId() != null) {
             TableDefinition inverse = planInverse(spec.revertedId(), RowNumberColumn.removeFrom(source));
             checkConstraintNames(source, inverse);
-            MigrationPlan plan = requireExactValues(new MigrationPlan(layoutVersion, source, inverse, 0));
+            MigrationPlan plan = new MigrationPlan(layoutVersion, source, inverse, 0);
             return CounterHistory.planCounter(store, migrations.get(), spec.revertedId(), plan);
         }
         if (!source.hasName(spec.database(), spec.table())) {
@@ -311,14 +354,6 @@ final class MigrationPlanner {
         return Optional.ofNullable(store.getCatalog().findTable(numbered.id()))
                 .flatMap(RowNumberColumn::findIn)
                 .equals(RowNumberColumn.findIn(numbered));
-    }
-
-    private MigrationPlan requireExactValues(MigrationPlan plan) {
-        if (plan.getMethod() != MigrationPlan.Method.REWRITE) {
-            return plan;
-        }
-        store.getGroupVersion().requireAtLeast(GroupVersion.V2, "A revert that converts values");
-        return plan.withRule(MigrationPlan.Rule.EXACT_VALUES);
     }
 
     /** As in MySQL, a counter ends with its column, and the AUTO_INCREMENT option replaces it. */

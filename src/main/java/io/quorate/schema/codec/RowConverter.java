@@ -17,8 +17,10 @@ import io.quorate.schema.value.ColumnConversion;
 import java.nio.ByteBuffer;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,7 +81,11 @@ public final class RowConverter {
         output.writeBytes(value.array(), 0, value.length());
     }
 
-    private record ConvertValue(Column source, Column target) implements Step {}
+    /** {@code isChecked} tells whether the result is compared with the source value. */
+    private record ConvertValue(Column source, Column target, boolean isChecked) implements Step {}
+
+    /** Rejects a row in which a dropped column has another value than {@code initialField}. */
+    private record RequireInitialValue(Column droppedColumn, byte[] initialField) implements Step {}
 
     /** Converts the value of a column that gains AUTO_INCREMENT, and rejects 0 and NULL. */
     private record RequireNumber(ConvertValue conversion) implements Step {}
@@ -124,6 +130,34 @@ public final class RowConverter {
             ConversionVersion version,
             ExpressionCompiler compiler,
             @Nullable Consumer<ValueChange> changeHandler) {
+        this(source, target, zone, version, compiler, changeHandler, ValueCheck.NONE);
+    }
+
+    /** Returns a converter for which a row that fails {@code check} does not fit. */
+    public static RowConverter createChecked(
+            TableDefinition source, TableDefinition target, ZoneId zone, ConversionVersion version, ValueCheck check) {
+        return new RowConverter(
+                source,
+                target,
+                zone,
+                version,
+                ExpressionCompiler.INSTANCE,
+                check == ValueCheck.NONE ? null : RowConverter::rejectChange,
+                check);
+    }
+
+    private static void rejectChange(ValueChange change) {
+        throw change.createError();
+    }
+
+    private RowConverter(
+            TableDefinition source,
+            TableDefinition target,
+            ZoneId zone,
+            ConversionVersion version,
+            ExpressionCompiler compiler,
+            @Nullable Consumer<ValueChange> changeHandler,
+            ValueCheck check) {
         this.zone = zone;
         this.version = version;
         this.changeHandler = changeHandler;
@@ -139,17 +173,24 @@ public final class RowConverter {
                     new TableChange(source, target),
                     expressions.computesColumn(id)
                             ? null
-                            : target.findColumnById(id).orElse(null));
+                            : target.findColumnById(id).orElse(null),
+                    change -> check == ValueCheck.ROUND_TRIP || change.mayLoseInformation(zone));
             if (id > 0 && step instanceof CopyFields && planned.getLast() instanceof CopyFields previous) {
                 planned.set(planned.size() - 1, new CopyFields(previous.firstId, id + 1));
             } else {
                 planned.add(step);
             }
         }
+        if (check == ValueCheck.LOSSLESS_WITH_DROPPED_COLUMNS) {
+            new TableChange(source, target)
+                    .listDroppedColumns()
+                    .forEach(column ->
+                            planned.add(new RequireInitialValue(column, ValueCodec.encodeInitialValue(column))));
+        }
         steps = planned.toArray(Step[]::new);
     }
 
-    private static Step planStep(TableChange tableChange, @Nullable Column target) {
+    private static Step planStep(TableChange tableChange, @Nullable Column target, Predicate<ColumnChange> needsCheck) {
         if (target == null) {
             return new WriteConstant(new byte[] {Fields.NULL});
         }
@@ -174,9 +215,9 @@ public final class RowConverter {
         if (change.keepsFields()) {
             return new CopyFields(source.id(), source.id() + 1);
         }
-        ConvertValue general = new ConvertValue(source, target);
+        ConvertValue general = new ConvertValue(source, target, needsCheck.test(change));
         if (change.addsAutoIncrement()) {
-            return new RequireNumber(new ConvertValue(source, target.withNullable(true)));
+            return new RequireNumber(new ConvertValue(source, target.withNullable(true), general.isChecked));
         }
 
         return FieldConversion.findFor(source.type(), target.type())
@@ -202,6 +243,7 @@ public final class RowConverter {
                     case WriteConstant constant -> output.writeBytes(constant.field);
                     case ConvertValue convert -> convertValue(convert, output);
                     case RequireNumber required -> convertRequiredNumber(required.conversion, output);
+                    case RequireInitialValue required -> checkInitialValue(required);
                     case RejectRow reject -> throw ColumnConversion.createMissingValueError(reject.addedColumn);
                 }
             }
@@ -211,6 +253,16 @@ public final class RowConverter {
         } catch (SqlException e) {
             output.truncate(initialLength);
             throw e;
+        }
+    }
+
+    private void checkInitialValue(RequireInitialValue required) {
+        Column column = required.droppedColumn;
+        byte[] initialField = required.initialField;
+        int start = row.getOffset(column.id());
+        if (!Arrays.equals(
+                row.getBytes(), start, row.getOffset(column.id() + 1), initialField, 0, initialField.length)) {
+            throw ValueChange.createDroppedValueError(column, row.readValue(column));
         }
     }
 
@@ -254,7 +306,11 @@ public final class RowConverter {
     private @Nullable Object readConvertedValue(ConvertValue convert) {
         Object value = row.readValue(convert.source);
         Object converted = ColumnConversion.convertValue(value, convert.source.type(), convert.target, zone);
-        if (changeHandler != null && value != null && converted != null && !isReversible(convert, value, converted)) {
+        if (changeHandler != null
+                && convert.isChecked
+                && value != null
+                && converted != null
+                && !isReversible(convert, value, converted)) {
             changeHandler.accept(new ValueChange(convert.source, convert.target, value, converted));
         }
         return converted;

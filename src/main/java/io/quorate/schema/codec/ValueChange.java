@@ -12,6 +12,8 @@ public record ValueChange(
         Column target,
         @Nullable Object value,
         @Nullable Object converted) {
+    private static final String OVERRIDE_HINT = ", which needs --accept-data-loss at the start or at a retry";
+
     public String describeValues() {
         return "'%s' would become '%s'".formatted(describeValue(value, source), describeValue(converted, target));
     }
@@ -27,6 +29,14 @@ public record ValueChange(
     public SqlException createError() {
         return new SqlException(
                 ErrorCode.DATA_TRUNCATED,
-                "Data truncated for column '%s': %s".formatted(target.name(), describeValues()));
+                "Data truncated for column '%s': %s%s".formatted(target.name(), describeValues(), OVERRIDE_HINT));
+    }
+
+    /** Returns the reason why the row does not fit if {@code column} may only be dropped with its initial value. */
+    static SqlException createDroppedValueError(Column column, @Nullable Object value) {
+        return new SqlException(
+                ErrorCode.DATA_TRUNCATED,
+                "Data truncated for column '%s': '%s' would be dropped with the column%s"
+                        .formatted(column.name(), describeValue(value, column), OVERRIDE_HINT));
     }
 }

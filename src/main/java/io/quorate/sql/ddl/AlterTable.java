@@ -37,6 +37,15 @@ public record AlterTable(TableName table, TableClauses clauses) implements DdlSt
         return clauses.resolveName(table);
     }
 
+    /** Returns the name of a column that the statement adds and that is not generated. */
+    public Optional<String> findAddedColumn() {
+        return clauses.listAll(TableClause.AddColumn.class).stream()
+                .map(TableClause.AddColumn::column)
+                .filter(column -> !(column.defaultValue() instanceof DefaultClause.Generation))
+                .map(ColumnSpecification::name)
+                .findFirst();
+    }
+
     /** Predicts the layout, with new expressions of the oldest version. */
     public AlterPlan planChange(TableDefinition source, Instant now, ZoneId zone) {
         return planChange(source, now, zone, ConversionVersion.V2);

@@ -162,7 +162,9 @@ final class MigrationAttempt {
 
     private GroupMigration sendControl(Action action) {
         long maxRowsPerSecond = action == Action.THROTTLE ? THROTTLED_ROWS_PER_SECOND : 0;
-        return admin.controlMigration(new ControlRequest(key.id, action, maxRowsPerSecond, key.attempt));
+        // The revert of an added AUTO_INCREMENT column drops its numbers.
+        return admin.controlMigration(new ControlRequest(key.id, action, maxRowsPerSecond, key.attempt)
+                .withAcceptDataLoss(action == Action.REVERT));
     }
 
     private GroupMigration waitForState(String description, Predicate<GroupMigration> condition) {

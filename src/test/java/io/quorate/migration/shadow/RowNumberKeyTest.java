@@ -11,6 +11,7 @@ import io.quorate.schema.ConversionVersion;
 import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.RowNumberColumn;
 import io.quorate.schema.TableDefinition;
+import io.quorate.schema.codec.ValueCheck;
 import io.quorate.testing.SeededDefect;
 import java.io.File;
 import java.nio.file.Files;
@@ -141,7 +142,12 @@ class RowNumberKeyTest {
         openBuilder(
                 scenario,
                 new ShadowPlan(
-                        plan.migrationId(), plan.source(), plan.target(), plan.zone(), false, ConversionVersion.V2));
+                        plan.migrationId(),
+                        plan.source(),
+                        plan.target(),
+                        plan.zone(),
+                        ValueCheck.NONE,
+                        ConversionVersion.V2));
         return listAttempts(scenario);
     }
 

@@ -65,6 +65,13 @@ public final class MigrationApi {
         }
     }
 
+    /** Returns the refusal of a change that may lose values of {@code column}, in a group that cannot check that yet. */
+    public static OperationException createUncheckedLossRefusal(String id, String column) {
+        return OperationException.ofRefusal(
+                "cannot start migration %s: it may round or drop values of column '%s', and checking that needs group version=4; upgrade every node of the group, or pass --accept-data-loss"
+                        .formatted(id, column));
+    }
+
     /** Returns the id of the migration that reverts migration {@code id}. It is the same in every group. */
     public static String getRevertId(String id) {
         return id + "-revert";
@@ -98,6 +105,7 @@ public final class MigrationApi {
      * @param maxRowsPerSecond applies to {@code THROTTLE} only; 0 removes the limit
      * @param expectedAttempt if not 0, the request has no effect on any other attempt
      * @param revertOptions applies to {@code REVERT} only
+     * @param acceptDataLoss applies to {@code RETRY} and {@code REVERT}; see {@link MigrationRequest}
      * @param rolloutRevision see {@link #FENCE}; 0 if the request is not a rollout's
      * @param expectedRestoreId see {@link #checkRestoreId}
      */
@@ -107,6 +115,7 @@ public final class MigrationApi {
             long maxRowsPerSecond,
             int expectedAttempt,
             @Nullable RevertOptions revertOptions,
+            boolean acceptDataLoss,
             long rolloutRevision,
             @Nullable String expectedRestoreId) {
         public ControlRequest(String id, Action action, long maxRowsPerSecond) {
@@ -114,7 +123,19 @@ public final class MigrationApi {
         }
 
         public ControlRequest(String id, Action action, long maxRowsPerSecond, int expectedAttempt) {
-            this(id, action, maxRowsPerSecond, expectedAttempt, null, 0, null);
+            this(id, action, maxRowsPerSecond, expectedAttempt, null, false, 0, null);
+        }
+
+        public ControlRequest withAcceptDataLoss(boolean isAccepted) {
+            return new ControlRequest(
+                    id,
+                    action,
+                    maxRowsPerSecond,
+                    expectedAttempt,
+                    revertOptions,
+                    isAccepted,
+                    rolloutRevision,
+                    expectedRestoreId);
         }
 
         public RevertOptions getRevertOptions() {

@@ -112,6 +112,16 @@ public record MigrationReport(
                                         || group.isHalted()));
     }
 
+    /** Returns the migration that this one reverts. */
+    public Optional<String> findRevertedId() {
+        String suffix = MigrationApi.getRevertId("");
+        boolean isRevert =
+                statement.startsWith(MigrationApi.REVERT_STATEMENT_PREFIX) || statement.startsWith("REVERT MIGRATION ");
+        return isRevert && id.endsWith(suffix)
+                ? Optional.of(id.substring(0, id.length() - suffix.length()))
+                : Optional.empty();
+    }
+
     public boolean hasRollback() {
         return groups.stream().anyMatch(group -> group.state() == State.ROLLED_BACK || group.isHalted());
     }

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
  * A schema change to run. The client always chooses {@code id}, so that it can repeat the request after a lost reply.
  *
  * @param maxRowsPerSecond the backfill rate limit on each node, or 0 for none
+ * @param acceptDataLoss whether values may be rounded; otherwise such a row does not fit
  * @param rolloutRevision see {@link MigrationApi#FENCE}; 0 if the request is not a rollout's
  * @param expectedRestoreId see {@link MigrationApi#checkRestoreId}
  */
@@ -16,6 +17,7 @@ public record MigrationRequest(
         boolean postponeCutOver,
         long maxRowsPerSecond,
         OnConflict onConflict,
+        boolean acceptDataLoss,
         long rolloutRevision,
         @Nullable String expectedRestoreId) {
     public MigrationRequest(
@@ -25,7 +27,41 @@ public record MigrationRequest(
             boolean postponeCutOver,
             long maxRowsPerSecond,
             OnConflict onConflict) {
-        this(id, database, statement, postponeCutOver, maxRowsPerSecond, onConflict, 0, null);
+        this(id, database, statement, postponeCutOver, maxRowsPerSecond, onConflict, false, 0, null);
+    }
+
+    public MigrationRequest(
+            String id,
+            String database,
+            String statement,
+            boolean postponeCutOver,
+            long maxRowsPerSecond,
+            OnConflict onConflict,
+            long rolloutRevision,
+            @Nullable String expectedRestoreId) {
+        this(
+                id,
+                database,
+                statement,
+                postponeCutOver,
+                maxRowsPerSecond,
+                onConflict,
+                false,
+                rolloutRevision,
+                expectedRestoreId);
+    }
+
+    public MigrationRequest withAcceptDataLoss(boolean isAccepted) {
+        return new MigrationRequest(
+                id,
+                database,
+                statement,
+                postponeCutOver,
+                maxRowsPerSecond,
+                onConflict,
+                isAccepted,
+                rolloutRevision,
+                expectedRestoreId);
     }
 
     /** What happens when a row does not fit the new layout. */
