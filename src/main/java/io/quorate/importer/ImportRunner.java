@@ -47,7 +47,7 @@ final class ImportRunner {
     }
 
     void superviseRuns() {
-        long epoch = host.commits().getWritableEpoch();
+        long epoch = host.commits().getUnrestrictedEpoch();
         runs.forEach((id, run) -> {
             Throwable failure = run.getFailure();
             if (failure != null || run.getEpoch() != epoch) {

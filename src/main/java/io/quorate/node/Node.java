@@ -319,7 +319,7 @@ public final class Node implements AutoCloseable {
 
     private void startAdminServer(HttpRoutes routes, CheckService checks, AdminService.Dependencies dependencies) {
         AdminService.registerRoutes(routes, registry, dependencies);
-        RecoveryEndpoints.registerRoutes(routes, driver.getReplica(), snapshotServer, checks);
+        RecoveryEndpoints.registerRoutes(routes, options.group(), driver.getReplica(), snapshotServer, checks);
         resources.register(HttpServer.start(options.config().httpAddress(), tls, routes));
     }
 

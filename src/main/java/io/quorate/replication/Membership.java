@@ -1,5 +1,6 @@
 package io.quorate.replication;
 
+import io.quorate.platform.Majority;
 import java.nio.ByteBuffer;
 import java.util.Comparator;
 import java.util.List;
@@ -13,6 +14,9 @@ public record Membership(List<Member> members) {
     public static final int MAX_MEMBER_COUNT = 16;
 
     private static final int FORMAT_VERSION = 1;
+
+    /** Adds {@link Member#pending}, and is written only while a member is pending. */
+    private static final int PENDING_FORMAT_VERSION = 2;
 
     public Membership {
         members = members.stream().sorted(Comparator.comparing(Member::id)).toList();
@@ -30,6 +34,24 @@ public record Membership(List<Member> members) {
     public boolean isVoter(NodeId id) {
         Member member = findMember(id);
         return member != null && member.voter();
+    }
+
+    public List<Member> listVoters() {
+        return members.stream().filter(Member::voter).toList();
+    }
+
+    public List<NodeId> listPendingIds() {
+        return members.stream().filter(Member::pending).map(Member::id).toList();
+    }
+
+    /** Returns whether a majority of the voters may be a minority of the members that the group is meant to have. */
+    public boolean hasPendingMembers() {
+        for (Member member : members) {
+            if (member.pending()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Returns a membership in which {@code member} is added, or replaces the member with its id. */
@@ -61,32 +83,38 @@ public record Membership(List<Member> members) {
                 unverifiedCount += trust == TrustState.UNVERIFIED ? 1 : 0;
             }
         }
-        int majority = voterCount / 2 + 1;
+        int majority = Majority.computeSize(voterCount);
         int enlargedMajority = voterCount > 1 ? majority + 1 : majority;
         return verifiedCount >= majority || verifiedCount + unverifiedCount >= enlargedMajority;
     }
 
     public byte[] encode() {
-        return FieldWriter.encode(writer -> writer.writeByte(FORMAT_VERSION)
-                .writeList(
-                        members,
-                        member -> writer.writeString(member.id().name())
-                                .writeString(member.descriptor())
-                                .writeBoolean(member.voter())
-                                .writeLong(member.incarnation())
-                                .writeLong(member.nonce())));
+        boolean hasPendingFlags = hasPendingMembers();
+        return FieldWriter.encode(writer -> writer.writeByte(hasPendingFlags ? PENDING_FORMAT_VERSION : FORMAT_VERSION)
+                .writeList(members, member -> {
+                    writer.writeString(member.id().name())
+                            .writeString(member.descriptor())
+                            .writeBoolean(member.voter())
+                            .writeLong(member.incarnation())
+                            .writeLong(member.nonce());
+                    if (hasPendingFlags) {
+                        writer.writeBoolean(member.pending());
+                    }
+                }));
     }
 
     public static Membership decode(byte[] bytes) {
+        boolean hasPendingFlags = bytes.length == 0 || bytes[0] != FORMAT_VERSION;
         return FieldReader.decode(
                 "membership",
-                FORMAT_VERSION,
+                hasPendingFlags ? PENDING_FORMAT_VERSION : FORMAT_VERSION,
                 ByteBuffer.wrap(bytes),
                 reader -> new Membership(reader.readList(() -> new Member(
                         new NodeId(reader.readString()),
                         reader.readString(),
                         reader.readBoolean(),
                         reader.readCounter(),
-                        reader.readLong()))));
+                        reader.readLong(),
+                        hasPendingFlags && reader.readBoolean()))));
     }
 }

@@ -1,7 +1,6 @@
 package io.quorate.replication;
 
 import io.quorate.replication.message.Envelope;
-import java.time.Instant;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -93,11 +92,14 @@ public interface ReplicationProtocol {
     /** Makes this unverified node verified, on the operator's assurance that its disk was not rolled back. */
     OperationResult trustDisk();
 
-    /** If no sufficient set is reachable, makes this node the only member of a {@link Succession successor group}. */
-    void recoverGroup(Instant recoveryTime, Consumer<OperationResult> callback);
+    /** If no sufficient set is reachable, makes this node the only voter of a {@link Succession successor group}. */
+    void recoverGroup(RecoveryRequest request, Consumer<OperationResult> callback);
 
     /** Retires this node in favor of the group of {@code successorMember}, unless a recovery has ended {@code groupId}. */
     void retireFromGroup(long groupId, NodeId successorMember);
+
+    /** Returns the membership under which the next entry would commit. */
+    Membership getMembership();
 
     ReplicationStatus getStatus();
 }

@@ -2,7 +2,7 @@ package io.quorate.replication;
 
 import java.time.Duration;
 import java.time.Instant;
-import java.util.List;
+import java.util.Map;
 import java.util.random.RandomGenerator;
 
 /**
@@ -31,8 +31,14 @@ public final class Succession {
         return createState(Math.max(backupEpoch, elapsedSeconds * EPOCH_RANGE_SIZE), base, random);
     }
 
-    public static Membership createMembership(NodeId soleMember, String descriptor) {
-        return new Membership(List.of(new Member(soleMember, descriptor, true, 0, 0)));
+    /** Returns the first membership of a successor. All of {@code descriptors} but {@code soleVoter} are pending. */
+    public static Membership createMembership(NodeId soleVoter, Map<NodeId, String> descriptors) {
+        return new Membership(descriptors.entrySet().stream()
+                .map(entry -> {
+                    boolean isVoter = entry.getKey().equals(soleVoter);
+                    return new Member(entry.getKey(), entry.getValue(), isVoter, 0, 0, !isVoter);
+                })
+                .toList());
     }
 
     /** Returns whether a group in {@code epoch} succeeds another group in {@code otherEpoch}. */

@@ -41,6 +41,15 @@ public interface CommitService {
     /** Returns the epoch in which this node is primary and has applied all earlier epochs, or {@link #NO_EPOCH}. */
     long getWritableEpoch();
 
+    /**
+     * Like {@link #getWritableEpoch}, but also {@link #NO_EPOCH} while a recovered or restored group waits for a majority
+     * of its members. Its primary answers reads meanwhile. The wait can end within an epoch, but never begin, so a caller
+     * whose entries depend on each other must see it end before it submits the first.
+     */
+    default long getUnrestrictedEpoch() {
+        return getWritableEpoch();
+    }
+
     /** Returns the highest epoch that this node knows. */
     long getCurrentEpoch();
 
@@ -63,8 +72,8 @@ public interface CommitService {
     default void reserveDiskSpace(byte[] writePayload, boolean addsData) {}
 
     /**
-     * Appends an entry if {@code epoch} is still writable. Call order is log order, and once an entry of an epoch
-     * fails, every later one of that epoch fails. Success means committed and visible to a new read view.
+     * Appends an entry if {@code epoch} is still writable. Call order is log order, and once an entry of an
+     * {@link #getUnrestrictedEpoch unrestricted} epoch fails, every later one of that epoch fails. Success means committed and visible to a new read view.
      */
     void submit(long epoch, byte[] payload, Callback callback);
 

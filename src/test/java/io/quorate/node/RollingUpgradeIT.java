@@ -104,15 +104,25 @@ class RollingUpgradeIT {
         upgradeProcess("g1-n1");
         List.of("g1-n2", "g1-n3", "g1-n4", "g1-n5")
                 .forEach(id -> cluster.getProcess(id).kill());
-        callNode("g1-n1", RecoveryApi.RECOVER_GROUP);
+        recoverAsSoleMember("g1-n1");
         cluster.getProcess("g1-n1").kill();
         runPreviousRelease("local", "start-node", "--dir=" + cluster.getDirectory(), "g1-n2");
-        callNode("g1-n2", RecoveryApi.RECOVER_GROUP);
+        recoverAsSoleMember("g1-n2");
 
         cluster.startProcess("g1-n1", ClusterFixture.TIMEOUT);
 
         waitUntil("g1-n1 has retired", () -> callNode("g1-n1", NodeApi.STATUS).trust() == NodeStatus.Trust.STALE);
         assertThat(admin.waitForPrimary()).isEqualTo("g1-n2");
+    }
+
+    private void recoverAsSoleMember(String id) {
+        cluster.getClient()
+                .getAdminClient()
+                .call(
+                        cluster.getConfig().getNode(id).httpAddress(),
+                        RecoveryApi.RECOVER_GROUP,
+                        new RecoveryApi.RecoverRequest(List.of()),
+                        ClusterFixture.TIMEOUT);
     }
 
     private <R> R callNode(String id, Endpoint<Empty, R> endpoint) {

@@ -3,6 +3,7 @@ package io.quorate.cli.recovery;
 import io.quorate.cli.BaseCommand;
 import io.quorate.cli.ClusterCommand;
 import io.quorate.cli.TextFormat;
+import io.quorate.cluster.GroupConfig;
 import io.quorate.cluster.NodeConfig;
 import io.quorate.cluster.OperationException;
 import io.quorate.cluster.admin.NodeStatus;
@@ -11,14 +12,15 @@ import io.quorate.node.backup.BackupCreator;
 import io.quorate.node.backup.BackupManifest;
 import io.quorate.node.backup.BackupRequest;
 import io.quorate.node.backup.Backups;
+import io.quorate.node.backup.RestoreRequest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
-import java.util.UUID;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -31,6 +33,7 @@ public final class BackupCommand {
     record Result(
             String directory,
             String group,
+            @Nullable String groupId,
             String node,
             long logIndex,
             Instant createdAt,
@@ -41,6 +44,7 @@ public final class BackupCommand {
             return new Result(
                     directory.toString(),
                     manifest.group(),
+                    manifest.groupId(),
                     manifest.node(),
                     manifest.logIndex(),
                     manifest.createdAt(),
@@ -86,6 +90,7 @@ public final class BackupCommand {
         @Override
         protected void runCommand() throws IOException {
             BackupRequest request = new BackupRequest(
+                    Credentials.read(getCluster()).clusterId(),
                     getCluster().getGroup(groupName),
                     directory,
                     sourceId,
@@ -112,8 +117,7 @@ public final class BackupCommand {
 
     @Command(
             name = "restore",
-            description =
-                    "On the host of a stopped, empty node: make it the only member of a group with the backup's data.")
+            description = "On the host of a stopped, empty node: rebuild its group from the backup's data.")
     static final class Restore extends ClusterCommand {
         @Parameters(paramLabel = "DIRECTORY", description = "The backup.")
         private Path directory = Path.of("");
@@ -125,10 +129,17 @@ public final class BackupCommand {
                 description = "The node whose data directory is filled.")
         private String nodeId = "";
 
+        @Option(names = "--allow-other-group", description = "Restore a backup of another group or cluster.")
+        private boolean allowOtherGroup;
+
+        @Mixin
+        private SuccessorOptions successor = new SuccessorOptions();
+
         @Override
         protected void runCommand() throws IOException {
             NodeConfig node = getCluster().getNode(nodeId);
-            List<String> activeIds = getClient().readGroup(getCluster().getGroup(node.group())).listStatuses().stream()
+            GroupConfig group = getCluster().getGroup(node.group());
+            List<String> activeIds = getClient().readGroup(group).listStatuses().stream()
                     .filter(status -> status.state() != NodeStatus.State.EMPTY)
                     .map(NodeStatus::id)
                     .toList();
@@ -137,15 +148,18 @@ public final class BackupCommand {
                         "cannot restore into group %s: nodes %s run with its present data; stop them first"
                                 .formatted(node.group(), activeIds));
             }
-            UUID clusterId = Credentials.read(getCluster()).clusterId();
-            Result result = Result.of(
+            RestoreRequest request = new RestoreRequest(
                     directory,
-                    Backups.restoreBackup(
-                            directory, node, clusterId, getCluster().memoryProfile()));
+                    node,
+                    Credentials.read(getCluster()).clusterId(),
+                    getCluster().memoryProfile(),
+                    successor.listOtherMembers(group, nodeId),
+                    allowOtherGroup);
+            Result result = Result.of(directory, Backups.restoreBackup(request));
             printResult(
                     result,
-                    result.formatText("restored") + "\nStart " + nodeId
-                            + ", start the other nodes with empty data directories, run 'quorate node add NODE...' and restart the routers.");
+                    result.formatText("restored") + "\nStart " + nodeId + ". "
+                            + successor.describeNextSteps(group, nodeId));
         }
     }
 }

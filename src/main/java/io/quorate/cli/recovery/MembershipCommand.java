@@ -152,8 +152,7 @@ abstract class MembershipCommand extends ClusterCommand {
         }
     }
 
-    private void commitChange(
-            GroupConfig group, MembershipAction action, GroupMember member, Deadline commandDeadline) {
+    final void commitChange(GroupConfig group, MembershipAction action, GroupMember member, Deadline commandDeadline) {
         Deadline deadline = Deadline.after(commandDeadline.limitTimeout(STEP_TIMEOUT));
         Deadline refusalDeadline = Deadline.after(REFUSAL_TIMEOUT);
         boolean submitted = false;

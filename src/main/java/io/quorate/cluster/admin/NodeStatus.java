@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param groupVersion null on a node of release 0.1.0
  * @param applyLagSeconds the age of the oldest committed entry that is not applied
  * @param members empty until the node has created or joined its group
+ * @param pendingMembers the members without which a recovered or restored group accepts no writes; null on a node of
+ *     release 0.2.0
  * @param alerts conditions that only this node knows of, such as a verification mismatch
  * @param usage null on a node of an earlier release
  */
@@ -36,6 +38,7 @@ public record NodeStatus(
         double applyLagSeconds,
 
         List<GroupMember> members,
+        @Nullable List<String> pendingMembers,
         List<Alert> alerts,
         Resources resources,
         Traffic traffic,
@@ -54,7 +57,7 @@ public record NodeStatus(
     public enum State {
         /** The data directory belongs to no group yet. */
         EMPTY,
-        /** A primary that accepts writes. */
+        /** A primary that accepts writes, unless its group has pending members. */
         RUNNING,
         /** A primary that takes over or hands over its role, and accepts no writes meanwhile. */
         PROMOTING,
@@ -138,6 +141,10 @@ public record NodeStatus(
     /** Returns whether the group has yet to reach the newest version that this node supports. */
     public boolean isUpgradePending() {
         return groupVersion != null && groupVersion.applied() < groupVersion.supported();
+    }
+
+    public List<String> listPendingMembers() {
+        return pendingMembers == null ? List.of() : pendingMembers;
     }
 
     public boolean isWritable() {

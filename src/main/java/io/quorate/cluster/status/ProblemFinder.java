@@ -7,6 +7,7 @@ import io.quorate.cluster.admin.NodeStatus;
 import io.quorate.cluster.admin.NodeStatus.State;
 import io.quorate.cluster.admin.NodeStatus.Trust;
 import io.quorate.cluster.status.Problem.Severity;
+import io.quorate.platform.Majority;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -46,7 +47,15 @@ final class ProblemFinder {
     }
 
     private void checkGroup() {
-        if (view.findPrimary().isPresent()) {
+        if (!listPendingMembers().isEmpty()) {
+            addCriticalProblem(
+                    "writes are refused until %d of the %d members hold the data of the recovery or restore; start nodes=%s with empty data directories, and remove any that will not return with 'quorate node remove'"
+                            .formatted(
+                                    Majority.computeSize(view.nodes().size()),
+                                    view.nodes().size(),
+                                    listPendingMembers()),
+                    null);
+        } else if (view.findPrimary().isPresent()) {
             if (view.countFailuresTolerated() == 0 && view.listVoters().size() > view.getMajoritySize()) {
                 addCriticalProblem("the next node failure stops writes: failures_tolerated=0", null);
             }
@@ -68,6 +77,10 @@ final class ProblemFinder {
         } else {
             checkTrust();
         }
+    }
+
+    private List<String> listPendingMembers() {
+        return view.findPrimaryStatus().map(NodeStatus::listPendingMembers).orElse(List.of());
     }
 
     private void checkMembership() {
@@ -192,10 +205,18 @@ final class ProblemFinder {
                     "quorate node run " + id);
             return;
         }
-        if (writable) {
+        if (status.groupId() != null
+                && view.findPrimaryStatus()
+                        .filter(primary -> !Objects.equals(primary.groupId(), status.groupId()))
+                        .isPresent()) {
+            addNodeProblem(
+                    id,
+                    "cannot join, because it holds data from before the recovery or restore; stop it, move its data directory away and start it",
+                    null);
+        } else if (writable) {
             describeReplicationProblem(status).ifPresent(description -> addNodeProblem(id, description, null));
         }
-        if (!node.member().voter()) {
+        if (!node.member().voter() && !listPendingMembers().contains(id)) {
             addNodeProblem(id, "has no vote: its addition to the group is unfinished", "quorate node add " + id);
         }
         if (status.drained()) {

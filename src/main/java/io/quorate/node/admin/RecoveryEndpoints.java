@@ -1,6 +1,7 @@
 package io.quorate.node.admin;
 
 import io.quorate.cluster.Deadline;
+import io.quorate.cluster.GroupConfig;
 import io.quorate.cluster.Names;
 import io.quorate.cluster.OperationException;
 import io.quorate.cluster.admin.GroupMember;
@@ -12,8 +13,12 @@ import io.quorate.node.replica.Replica;
 import io.quorate.node.snapshot.SnapshotServer;
 import io.quorate.replication.MembershipChange;
 import io.quorate.replication.NodeId;
+import io.quorate.replication.RecoveryRequest;
 import io.quorate.replication.Role;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
 
 /** Serves the {@link RecoveryApi}. */
 public final class RecoveryEndpoints {
@@ -22,14 +27,21 @@ public final class RecoveryEndpoints {
     private RecoveryEndpoints() {}
 
     public static void registerRoutes(
-            HttpRoutes routes, Replica replica, SnapshotServer snapshots, CheckService checks) {
+            HttpRoutes routes, GroupConfig group, Replica replica, SnapshotServer snapshots, CheckService checks) {
         routes.addAction(RecoveryApi.CHANGE_MEMBERSHIP, request -> changeMembership(replica, request));
-        routes.addAction(
-                RecoveryApi.RECOVER_GROUP,
-                _ -> checks.runRecovery(() -> GroupOperations.waitForSuccess(
-                        "recovery",
-                        replica.recoverGroup(SuccessionClock.waitForNextSecond()),
-                        Deadline.after(TIMEOUT))));
+        routes.addAction(RecoveryApi.RECOVER_GROUP, request -> {
+            Map<NodeId, String> descriptors = new HashMap<>();
+            Objects.requireNonNullElseGet(
+                            request.members(),
+                            () -> group.nodes().stream()
+                                    .map(GroupMember::fromConfig)
+                                    .toList())
+                    .forEach(member -> descriptors.put(new NodeId(member.id()), encodeValidDescriptor(member)));
+            checks.runRecovery(() -> GroupOperations.waitForSuccess(
+                    "recovery",
+                    replica.recoverGroup(new RecoveryRequest(SuccessionClock.waitForNextSecond(), descriptors)),
+                    Deadline.after(TIMEOUT)));
+        });
         routes.addAction(
                 RecoveryApi.RECORD_REMOVAL,
                 _ -> GroupOperations.waitForSuccess("the removal", replica.recordRemoval(), Deadline.after(TIMEOUT)));

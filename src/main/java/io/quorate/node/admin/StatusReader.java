@@ -52,6 +52,9 @@ final class StatusReader {
                 replication.membership().members().stream()
                         .map(StatusReader::describeMember)
                         .toList(),
+                replication.membership().listPendingIds().stream()
+                        .map(NodeId::name)
+                        .toList(),
                 node.alerts().get(),
                 measureResources(replication),
                 node.traffic().sampleTraffic(),

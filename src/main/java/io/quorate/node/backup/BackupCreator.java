@@ -164,7 +164,9 @@ public final class BackupCreator {
         Files.move(copy, tablesDirectory);
         BackupManifest manifest = new BackupManifest(
                 BackupManifest.FORMAT_VERSION,
+                request.clusterId(),
                 status.group(),
+                status.groupId(),
                 status.id(),
                 status.epoch(),
                 logIndex,

@@ -17,7 +17,9 @@ import java.security.NoSuchAlgorithmException;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -30,13 +32,16 @@ import tools.jackson.databind.node.ObjectNode;
 /**
  * The file {@code backup.json}, which is written last and so marks a complete backup.
  *
+ * @param clusterId null in a backup of release 0.2.0 or earlier, as is {@code groupId}
  * @param logIndex the backup holds exactly the entries up to this index
  * @param confirmed whether a consistency check found the source's data equal to a majority's before the copy
  * @param tables empty in format version 1
  */
 public record BackupManifest(
         int formatVersion,
+        @Nullable UUID clusterId,
         String group,
+        @Nullable String groupId,
         String node,
         long epoch,
         long logIndex,
@@ -47,6 +52,11 @@ public record BackupManifest(
     static final int FORMAT_VERSION = 2;
 
     static final String FILE_NAME = "backup.json";
+    private static final List<String> OPTIONAL_PROPERTIES = List.of("cluster_id", "group_id");
+
+    public BackupManifest {
+        Stream.of(group, node, createdAt, files, tables).forEach(Objects::requireNonNull);
+    }
 
     /** One file in {@link #getTablesDirectory}. */
     public record TableFile(String name, long byteCount, String sha256) {}
@@ -71,9 +81,14 @@ public record BackupManifest(
                         "cannot read %s: format version=%d, supported version=%d; use the release that wrote it, or a newer one"
                                 .formatted(file, version, FORMAT_VERSION));
             }
+            if (content instanceof ObjectNode properties) {
+                OPTIONAL_PROPERTIES.stream()
+                        .filter(name -> !properties.has(name))
+                        .forEach(properties::putNull);
+            }
             return Json.MAPPER
                     .readerFor(BackupManifest.class)
-                    .with(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
+                    .with(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
                     .readValue(content);
         } catch (JacksonException e) {
             throw new OperationException(
@@ -127,7 +142,17 @@ public record BackupManifest(
                             + listDifferences(tables, actualTables, TableContent::table));
         }
         return new BackupManifest(
-                formatVersion, group, node, epoch, logIndex, createdAt, files, confirmed, actualTables);
+                formatVersion,
+                clusterId,
+                group,
+                groupId,
+                node,
+                epoch,
+                logIndex,
+                createdAt,
+                files,
+                confirmed,
+                actualTables);
     }
 
     static Optional<String> describeMismatches(List<TableContent> tables) {

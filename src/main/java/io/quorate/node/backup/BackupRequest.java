@@ -3,6 +3,7 @@ package io.quorate.node.backup;
 import io.quorate.cluster.Deadline;
 import io.quorate.cluster.GroupConfig;
 import java.nio.file.Path;
+import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param diagnostics receives warnings and progress
  */
 public record BackupRequest(
+        UUID clusterId,
         GroupConfig group,
         Path directory,
         @Nullable String sourceId,

@@ -1,6 +1,5 @@
 package io.quorate.node.backup;
 
-import io.quorate.cluster.MemoryProfile;
 import io.quorate.cluster.NodeConfig;
 import io.quorate.cluster.OperationException;
 import io.quorate.cluster.WitnessDirectory;
@@ -26,7 +25,10 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The operations of {@code quorate backup}. They run in the command's process. */
 public final class Backups {
@@ -43,21 +45,26 @@ public final class Backups {
         return manifest;
     }
 
-    /** Makes the stopped, empty {@code node} the only member of a group with a new identity and the backup's tables. */
-    public static BackupManifest restoreBackup(Path directory, NodeConfig node, UUID clusterId, MemoryProfile profile)
-            throws IOException {
+    /** Makes a stopped, empty node the only voter of a group with a new identity and the backup's tables. */
+    public static BackupManifest restoreBackup(RestoreRequest request) throws IOException {
+        Path directory = request.directory();
+        NodeConfig node = request.node();
+        UUID clusterId = request.clusterId();
         DataDirectory dataDirectory = new DataDirectory(node.dataDirectory());
         String remedy = "stop node " + node.id() + " and move its data directory away";
         // These two may be mount points or symbolic links.
         Path[] subdirectories = {dataDirectory.getLogDirectory(), dataDirectory.getTablesDirectory()};
         requireEmptyDirectory(dataDirectory.root(), remedy, subdirectories);
         Arrays.stream(subdirectories).forEach(subdirectory -> requireEmptyDirectory(subdirectory, remedy));
+        if (!request.allowOtherGroup()) {
+            requireSameGroup(BackupManifest.read(directory), node.group(), clusterId);
+        }
         // A backup with a damaged index still holds the rows.
         BackupManifest manifest = verifyFiles(directory);
         StorageOwner owner = new StorageOwner(clusterId, node.id());
         Path witnessDirectory = WitnessDirectory.getNodeDirectory(clusterId, node.id());
         try (NodeStorage storage =
-                new NodeStorage(dataDirectory, owner, witnessDirectory, profile, StoreOptions.SMALL)) {
+                new NodeStorage(dataDirectory, owner, witnessDirectory, request.profile(), StoreOptions.SMALL)) {
             Path copy = Files.createDirectory(dataDirectory.getIncomingSnapshotDirectory());
             for (BackupManifest.TableFile file : manifest.files()) {
                 Files.copy(
@@ -68,7 +75,10 @@ public final class Backups {
             StoredMigrations.pauseUnfinished(new StoreCheckpoint(copy));
             PreparedSnapshot snapshot = storage.getStore().prepareSnapshot(copy);
             Membership membership = Succession.createMembership(
-                    new NodeId(node.id()), GroupMember.fromConfig(node).encodeDescriptor());
+                    new NodeId(node.id()),
+                    Stream.concat(Stream.of(GroupMember.fromConfig(node)), request.otherMembers().stream())
+                            .collect(Collectors.toMap(
+                                    member -> new NodeId(member.id()), GroupMember::encodeDescriptor)));
             LogBase base = new LogBase(new LogPosition(manifest.epoch(), manifest.logIndex()), membership);
             // The identity precedes the tables, so an interrupted restore cannot carry them into another group.
             storage.getLogFiles()
@@ -78,6 +88,21 @@ public final class Backups {
             storage.getLogFiles().markRestored();
         }
         return manifest;
+    }
+
+    /** Group ids are not compared, because every recovery and restore changes them. */
+    private static void requireSameGroup(BackupManifest manifest, String group, UUID clusterId) {
+        UUID backupClusterId = Objects.requireNonNullElse(manifest.clusterId(), clusterId);
+        if (!manifest.group().equals(group) || !backupClusterId.equals(clusterId)) {
+            throw OperationException.ofRefusal(
+                    "cannot restore a backup of group %s%s into group %s; pass --allow-other-group if that is intended"
+                            .formatted(
+                                    manifest.group(),
+                                    backupClusterId.equals(clusterId)
+                                            ? ""
+                                            : " of another cluster (cluster_id=" + backupClusterId + ")",
+                                    group));
+        }
     }
 
     static void syncFiles(Path directory, BackupManifest manifest) throws IOException {

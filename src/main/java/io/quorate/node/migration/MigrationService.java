@@ -162,7 +162,7 @@ public final class MigrationService implements AutoCloseable {
         long availableDiskBytes = local.diskSpace().getAvailableBytes();
         builds.measureSpeed();
         reports.sendReport(availableDiskBytes, dryRunner.isScanning());
-        long epoch = group.commitService().getWritableEpoch();
+        long epoch = group.commitService().getUnrestrictedEpoch();
         Migrations migrations = storedMigrations.getMigrations();
         drivers.advanceMigrations(epoch, migrations);
         if (local.store().getGroupVersion().isAtLeast(GroupVersion.V2)

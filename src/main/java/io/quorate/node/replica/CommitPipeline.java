@@ -1,15 +1,19 @@
 package io.quorate.node.replica;
 
 import io.quorate.cluster.admin.GroupMember;
+import io.quorate.platform.Majority;
 import io.quorate.replication.Member;
+import io.quorate.replication.Membership;
 import io.quorate.replication.NodeId;
 import io.quorate.replication.ReplicationProtocol;
 import io.quorate.replication.Role;
 import io.quorate.replication.RoleState;
+import io.quorate.schema.ByteReader;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import io.quorate.sql.CommitService;
 import io.quorate.sql.runtime.ExecutionControl;
+import io.quorate.store.payload.PayloadKind;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -110,6 +114,12 @@ final class CommitPipeline implements CommitService {
     }
 
     @Override
+    public long getUnrestrictedEpoch() {
+        long epoch = getWritableEpoch();
+        return state.getMembership().hasPendingMembers() ? NO_EPOCH : epoch;
+    }
+
+    @Override
     public long getVisibleIndex() {
         return replies.getVisibleIndex();
     }
@@ -143,14 +153,23 @@ final class CommitPipeline implements CommitService {
                         : "the primary is " + describeMember(roleState.primary());
             case CANDIDATE, STARTING -> "its promotion is in progress; retry";
             case DRAINING -> "a switchover is in progress; retry on the new primary";
-            case PRIMARY ->
-                isEpochClosed.test(roleState.epoch())
-                        ? "a group repair has chosen another node; retry on the new primary"
-                        : "the statement began in an earlier epoch; retry";
+            case PRIMARY -> describeRefusalOfPrimary(roleState.epoch());
         };
         return new SqlException(
                 ErrorCode.WRITE_REFUSED,
                 "Node %s is read-only in epoch %d: %s".formatted(state.getNodeId(), roleState.epoch(), reason));
+    }
+
+    private String describeRefusalOfPrimary(long epoch) {
+        if (isEpochClosed.test(epoch)) {
+            return "a group repair has chosen another node; retry on the new primary";
+        }
+        Membership membership = state.getMembership();
+        int memberCount = membership.members().size();
+        return membership.hasPendingMembers()
+                ? "the group was recovered or restored, and accepts writes once %d of its %d members hold the data; see 'quorate status'"
+                        .formatted(Majority.computeSize(memberCount), memberCount)
+                : "the statement began in an earlier epoch, or before the group accepted writes; retry";
     }
 
     private String describeMember(NodeId id) {
@@ -282,11 +301,11 @@ final class CommitPipeline implements CommitService {
     }
 
     private void submitRequest(Request request, long nowNanos) {
-        if (isEpochClosed.test(request.epoch())) {
+        byte[] payload = request.payload();
+        if (isEpochClosed.test(request.epoch()) || (payload != null && needsMoreMembers(payload))) {
             request.callback().complete(createWriteRefusal());
             return;
         }
-        byte[] payload = request.payload();
         long result = payload == null
                 ? protocol.requestReadConfirmation(request.epoch())
                 : protocol.submit(request.epoch(), payload);
@@ -298,6 +317,15 @@ final class CommitPipeline implements CommitService {
             lastAppendedIndex = result;
             replies.addCommit(result, nowNanos, payload, request.callback());
         }
+    }
+
+    /** Consistency checks and the group version change no data, and a snapshot for a pending member may need them. */
+    private boolean needsMoreMembers(byte[] payload) {
+        if (!protocol.getMembership().hasPendingMembers()) {
+            return false;
+        }
+        PayloadKind kind = PayloadKind.readHeader(new ByteReader(payload));
+        return kind != PayloadKind.CHECK && kind != PayloadKind.GROUP_VERSION;
     }
 
     /** Starts the next batch if the last one is committed, and completes the reads that {@code appliedIndex} covers. */

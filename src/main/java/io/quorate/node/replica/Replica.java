@@ -4,10 +4,10 @@ import io.quorate.replication.Membership;
 import io.quorate.replication.MembershipChange;
 import io.quorate.replication.NodeId;
 import io.quorate.replication.OperationResult;
+import io.quorate.replication.RecoveryRequest;
 import io.quorate.replication.ReplicationStatus;
 import io.quorate.replication.RoleState;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -59,7 +59,7 @@ public interface Replica {
 
     CompletableFuture<OperationResult> trustDisk();
 
-    CompletableFuture<OperationResult> recoverGroup(Instant recoveryTime);
+    CompletableFuture<OperationResult> recoverGroup(RecoveryRequest request);
 
     /** Calls {@link io.quorate.replication.ReplicationProtocol#retireFromGroup}, and returns the status after it. */
     CompletableFuture<ReplicationStatus> retireFromGroup(long groupId, NodeId successorMember);

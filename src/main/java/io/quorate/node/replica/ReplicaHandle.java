@@ -8,11 +8,11 @@ import io.quorate.replication.Membership;
 import io.quorate.replication.MembershipChange;
 import io.quorate.replication.NodeId;
 import io.quorate.replication.OperationResult;
+import io.quorate.replication.RecoveryRequest;
 import io.quorate.replication.ReplicationProtocol;
 import io.quorate.replication.ReplicationStatus;
 import io.quorate.replication.RoleState;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -127,8 +127,8 @@ final class ReplicaHandle implements Replica, FaultInjection {
     }
 
     @Override
-    public CompletableFuture<OperationResult> recoverGroup(Instant recoveryTime) {
-        return callProtocol(callback -> protocol.recoverGroup(recoveryTime, callback));
+    public CompletableFuture<OperationResult> recoverGroup(RecoveryRequest request) {
+        return callProtocol(callback -> protocol.recoverGroup(request, callback));
     }
 
     @Override

@@ -59,7 +59,11 @@ public final class GroupUpgrader {
             return;
         }
         Membership membership = replica.getMembership();
-        if (membership.members().stream().map(Member::id).allMatch(this::supportsLatestVersion)
+        // A pending member joins only if it can decode its membership, and may never start.
+        if (membership.members().stream()
+                        .filter(member -> !member.pending())
+                        .map(Member::id)
+                        .allMatch(this::supportsLatestVersion)
                 && membership.equals(replica.getMembership())) {
             LOG.info("every member supports group version={}", GroupVersion.LATEST.getNumber());
             // After a failure, the next primary repeats the round.

@@ -8,34 +8,37 @@ import io.quorate.replication.Membership;
 import io.quorate.replication.NodeId;
 import io.quorate.replication.OperationResult;
 import io.quorate.replication.Readiness;
+import io.quorate.replication.RecoveryRequest;
 import io.quorate.replication.Succession;
 import io.quorate.replication.message.Envelope;
 import io.quorate.replication.message.Message.FromPrimary;
 import io.quorate.replication.message.Message.ProbeReply;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Makes this node the only member of a successor group, and retires it if another node has done so. */
+/** Makes this node the only voter of a successor group, and retires it if another node has done so. */
 final class GroupRecovery {
     private final NodeContext node;
     private @Nullable NodeId successorMember;
     private @Nullable Consumer<OperationResult> pendingRequest;
-    private Instant requestTime = Instant.EPOCH;
+    private RecoveryRequest request = new RecoveryRequest(Instant.EPOCH, Map.of());
     private long requestDeadlineMillis;
 
     GroupRecovery(NodeContext node) {
         this.node = node;
     }
 
-    void submitRequest(Instant recoveryTime, Consumer<OperationResult> callback) {
+    void submitRequest(RecoveryRequest newRequest, Consumer<OperationResult> callback) {
         if (pendingRequest != null) {
             callback.accept(OperationResult.ofRefusal("another recovery request is in progress"));
             return;
         }
         pendingRequest = callback;
-        requestTime = recoveryTime;
+        request = newRequest;
         // A primary needs two timeouts to step down, and then one to probe.
         requestDeadlineMillis = node.nowMillis + 4L * node.settings.primaryTimeoutMillis();
     }
@@ -84,11 +87,16 @@ final class GroupRecovery {
         if (successorMember != null) {
             return "the group has already been recovered; node " + successorMember + " is a member";
         }
-        Membership membership = Succession.createMembership(node.id, member.descriptor());
+        Map<NodeId, String> descriptors = new HashMap<>(request.descriptors());
+        descriptors.put(node.id, member.descriptor());
+        if (descriptors.size() > Membership.MAX_MEMBER_COUNT) {
+            return "a group has at most " + Membership.MAX_MEMBER_COUNT + " members";
+        }
+        Membership membership = Succession.createMembership(node.id, descriptors);
         LocalLog log = node.log;
         // The identity changes first: after a crash between these steps, no old member accepts the new entries.
         log.saveState(Succession.createRestoredState(
-                node.getEpoch(), requestTime, log.getState().base(), node.random));
+                node.getEpoch(), request.time(), log.getState().base(), node.random));
         if (node.appliedIndex > log.getLastIndex()) {
             log.reset(new LogBase(new LogPosition(node.getEpoch(), node.appliedIndex), membership));
         } else {

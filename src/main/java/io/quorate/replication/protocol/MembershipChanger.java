@@ -1,5 +1,6 @@
 package io.quorate.replication.protocol;
 
+import io.quorate.platform.Majority;
 import io.quorate.replication.Member;
 import io.quorate.replication.Membership;
 import io.quorate.replication.MembershipChange;
@@ -9,13 +10,15 @@ import io.quorate.replication.ReplicationStatus.ReplicaStatus;
 import io.quorate.replication.TrustState;
 import io.quorate.replication.message.NodeReport;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Appends readmissions and the operator's membership changes.
+ * Appends readmissions, the votes of pending members, and the operator's membership changes.
  *
  * <p>Invariant: a membership entry changes at most one vote, and is appended only when the previous one and an entry
  * of this epoch are committed. Any two memberships that can be in force therefore have intersecting majorities.
@@ -52,7 +55,7 @@ final class MembershipChanger {
         if (requestIndex <= node.log.getCommitIndex()) {
             finishRequest(OperationResult.ofCompletion("the membership change is committed at index " + requestIndex));
         }
-        if (!appendReadmissions() && request != null) {
+        if (!appendReadmissions() && !appendPendingVote() && request != null) {
             startChange(request.change());
         }
     }
@@ -83,6 +86,42 @@ final class MembershipChanger {
         return changed;
     }
 
+    /**
+     * Once a majority of all members has caught up, gives a vote to each pending member in turn. The absent ones come
+     * last and count as stale voters, so that every later commit needs a majority of all members.
+     */
+    private boolean appendPendingVote() {
+        Membership membership = node.getMembership();
+        if (!membership.hasPendingMembers()) {
+            return false;
+        }
+        Set<NodeId> blockedNodes = listBlockedNodes();
+        List<Member> currentMembers = membership.members().stream()
+                .filter(member -> hasCaughtUp(member) && !blockedNodes.contains(member.id()))
+                .toList();
+        if (!Majority.isReached(currentMembers.size(), membership.members().size())) {
+            return false;
+        }
+        Membership updated = membership.withMember(Stream.concat(currentMembers.stream(), membership.members().stream())
+                .filter(Member::pending)
+                .findFirst()
+                .orElseThrow()
+                .asVoter());
+        if (!replicas.canReachVerifiedMajority(updated, blockedNodes)) {
+            return false;
+        }
+        replicas.appendMembership(updated);
+        return true;
+    }
+
+    private boolean hasCaughtUp(Member member) {
+        NodeReport report = findValidReport(member);
+        return report != null
+                && report.trust() == TrustState.VERIFIED
+                && !report.isAwaitingSnapshot()
+                && node.log.getCommitIndex() - report.appliedIndex() <= node.settings.maxPromotionBacklog();
+    }
+
     /** Returns null if the member is unreachable, or has lost state and does not know it yet. */
     private @Nullable NodeReport findValidReport(Member member) {
         if (member.id().equals(node.id)) {
@@ -107,17 +146,21 @@ final class MembershipChanger {
     }
 
     private @Nullable OperationResult addNonVoter(MembershipChange.AddNonVoter addition, @Nullable Member existing) {
-        if (existing != null) {
-            return existing.descriptor().equals(addition.descriptor())
-                    ? OperationResult.ofNoChange("node " + addition.id() + " is already a member")
-                    : OperationResult.ofRefusal(
-                            "node " + addition.id() + " is already a member at another address; choose a new name");
+        if (existing != null && existing.descriptor().equals(addition.descriptor())) {
+            return OperationResult.ofNoChange("node " + addition.id() + " is already a member");
         }
-        if (node.getMembership().members().size() >= Membership.MAX_MEMBER_COUNT) {
+        if (existing != null && !existing.pending()) {
+            return OperationResult.ofRefusal(
+                    "node " + addition.id() + " is already a member at another address; choose a new name");
+        }
+        if (existing == null && node.getMembership().members().size() >= Membership.MAX_MEMBER_COUNT) {
             return OperationResult.ofRefusal("a group has at most " + Membership.MAX_MEMBER_COUNT + " members");
         }
         // The incarnation supersedes any earlier member of the same name.
-        Member member = new Member(addition.id(), addition.descriptor(), false, node.log.getLastIndex() + 1, 0);
+        long incarnation = node.log.getLastIndex() + 1;
+        // Otherwise the replacement of all pending members would allow writes before their successors have the data.
+        boolean pending = node.getMembership().hasPendingMembers();
+        Member member = new Member(addition.id(), addition.descriptor(), false, incarnation, 0, pending);
         return appendChange(node.getMembership().withMember(member));
     }
 
@@ -125,11 +168,8 @@ final class MembershipChanger {
         if (member.voter()) {
             return OperationResult.ofNoChange("node " + member.id() + " already has a vote");
         }
-        NodeReport report = findValidReport(member);
-        if (report == null
-                || report.trust() != TrustState.VERIFIED
-                || report.isAwaitingSnapshot()
-                || node.log.getCommitIndex() - report.appliedIndex() > node.settings.maxPromotionBacklog()) {
+        if (!hasCaughtUp(member)) {
+            NodeReport report = findValidReport(member);
             return OperationResult.ofRefusal("node %s has not caught up: applied_index=%s, commit_index=%d"
                     .formatted(
                             member.id(),
@@ -150,13 +190,7 @@ final class MembershipChanger {
             return OperationResult.ofRefusal(
                     "the change would leave the group without a reachable majority of verified nodes");
         }
-        Set<NodeId> blockedNodes = new HashSet<>(node.fullPeers);
-        replicas.listStatuses().stream()
-                .filter(ReplicaStatus::awaitingSnapshot)
-                .forEach(status -> blockedNodes.add(status.id()));
-        replicas.getStreams().stream()
-                .filter(ReplicaStream::hasStalledLog)
-                .forEach(stream -> blockedNodes.add(stream.getId()));
+        Set<NodeId> blockedNodes = listBlockedNodes();
         if (!replicas.canReachVerifiedMajority(updated, blockedNodes)) {
             return OperationResult.ofRefusal(
                     "after the change, a majority would need a node that lacks disk space, cannot sync its log or awaits a snapshot: nodes="
@@ -164,6 +198,18 @@ final class MembershipChanger {
         }
         requestIndex = replicas.appendMembership(updated);
         return null;
+    }
+
+    /** Returns the peers that may be reachable and verified, but cannot count toward a commit. */
+    private Set<NodeId> listBlockedNodes() {
+        Set<NodeId> blockedNodes = new HashSet<>(node.fullPeers);
+        replicas.listStatuses().stream()
+                .filter(ReplicaStatus::awaitingSnapshot)
+                .forEach(status -> blockedNodes.add(status.id()));
+        replicas.getStreams().stream()
+                .filter(ReplicaStream::hasStalledLog)
+                .forEach(stream -> blockedNodes.add(stream.getId()));
+        return blockedNodes;
     }
 
     private void finishRequest(OperationResult result) {

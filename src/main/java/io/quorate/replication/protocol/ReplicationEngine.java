@@ -9,6 +9,7 @@ import io.quorate.replication.NodeId;
 import io.quorate.replication.OperationResult;
 import io.quorate.replication.Readiness;
 import io.quorate.replication.RecoveredState;
+import io.quorate.replication.RecoveryRequest;
 import io.quorate.replication.ReplicationListener;
 import io.quorate.replication.ReplicationProtocol;
 import io.quorate.replication.ReplicationSettings;
@@ -25,7 +26,6 @@ import io.quorate.replication.message.Message.NotMember;
 import io.quorate.replication.message.Message.Probe;
 import io.quorate.replication.message.Message.ProbeReply;
 import io.quorate.replication.message.NodeReport;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -363,8 +363,8 @@ public final class ReplicationEngine implements ReplicationProtocol {
     }
 
     @Override
-    public void recoverGroup(Instant recoveryTime, Consumer<OperationResult> callback) {
-        recovery.submitRequest(recoveryTime, callback);
+    public void recoverGroup(RecoveryRequest request, Consumer<OperationResult> callback) {
+        recovery.submitRequest(request, callback);
     }
 
     @Override
@@ -377,6 +377,11 @@ public final class ReplicationEngine implements ReplicationProtocol {
     @Override
     public OperationResult trustDisk() {
         return node.trust.trustDisk();
+    }
+
+    @Override
+    public Membership getMembership() {
+        return node.getMembership();
     }
 
     @Override

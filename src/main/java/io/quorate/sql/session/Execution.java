@@ -323,7 +323,11 @@ final class Execution implements ExecutionContext, StatementContext {
                     "Access denied to database '%s': this transaction reads a snapshot of its import, and can lock no row until UNLOCK TABLES"
                             .formatted(table.getDefinition().database()));
         }
-        return getTransaction().openWrites(table, exclusive, requireWritableEpoch(), createLockRequester());
+        long epoch = requireWritableEpoch();
+        if (session.services.commitService.getUnrestrictedEpoch() != epoch) {
+            throw session.services.commitService.createWriteRefusal();
+        }
+        return getTransaction().openWrites(table, exclusive, epoch, createLockRequester());
     }
 
     @Override

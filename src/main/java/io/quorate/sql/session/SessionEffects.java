@@ -119,7 +119,7 @@ final class SessionEffects implements SessionAccess {
         CommitService commitService = session.services.commitService;
         return switch (name) {
             case "read_only", "super_read_only" ->
-                Conversions.fromBoolean(commitService.getWritableEpoch() == CommitService.NO_EPOCH);
+                Conversions.fromBoolean(commitService.getUnrestrictedEpoch() == CommitService.NO_EPOCH);
             case "quorate_epoch" -> commitService.getCurrentEpoch();
             case "warning_count" -> (long) session.getWarningCount();
             case "identity", "last_insert_id" -> Numbers.fromUnsigned(getLastInsertId());

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.quorate.cluster.Deadline;
+import io.quorate.cluster.security.Credentials;
 import io.quorate.node.backup.BackupCreator;
 import io.quorate.node.backup.BackupRequest;
 import io.quorate.platform.Directories;
@@ -96,6 +97,7 @@ class BackupFaultIT {
         AtomicBoolean isSourceDamaged = new AtomicBoolean();
         // The warning about another node follows the first check, and precedes the copy.
         BackupRequest request = new BackupRequest(
+                Credentials.read(CLUSTER.getConfig()).clusterId(),
                 CLUSTER.getConfig().getGroup(GROUP),
                 backup,
                 source,
@@ -134,6 +136,7 @@ class BackupFaultIT {
         AtomicBoolean isMajorityKilled = new AtomicBoolean();
         // The warning about another node follows the first check, and precedes the copy.
         BackupRequest request = new BackupRequest(
+                Credentials.read(CLUSTER.getConfig()).clusterId(),
                 CLUSTER.getConfig().getGroup(GROUP),
                 backup,
                 source,

@@ -3,6 +3,7 @@ package io.quorate.cli.recovery;
 import static io.quorate.cli.recovery.RecoveryFixture.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorate.cluster.security.Credentials;
 import io.quorate.platform.Directories;
 import io.quorate.replication.Succession;
 import io.quorate.testing.ClusterFixture;
@@ -15,6 +16,8 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
@@ -33,8 +36,10 @@ class BackupIT {
         return CommandResult.runCommand("backup", "verify", backup.toString());
     }
 
-    private CommandResult restoreBackup() {
-        return cluster.runCommand("backup", "restore", backup.toString(), "--to=g1-n1");
+    private CommandResult restoreBackup(String... options) {
+        return cluster.runCommand(
+                Stream.concat(Stream.of("backup", "restore", backup.toString(), "--to=g1-n1"), Stream.of(options))
+                        .toArray(String[]::new));
     }
 
     private String readGroupId() {
@@ -68,11 +73,15 @@ class BackupIT {
         assertThat(restoreBackup().assertExitCode(3).stderr()).contains("not an empty directory");
         ids.forEach(table::eraseNode);
         assertDamageIsRefused();
+        assertOtherGroupIsRefused();
 
         restoreBackup().assertExitCode(0);
 
         cluster.startProcess(ids.getFirst());
-        table.addEmptyNodes(ids.subList(1, ids.size()));
+        table.assertWritesAreRefused();
+        ids.subList(1, 3).forEach(cluster::startProcess);
+        table.waitUntilWritable();
+        ids.subList(3, 5).forEach(cluster::startProcess);
         assertThat(readGroupId()).isNotEqualTo(oldGroupId);
         assertThat(cluster.runJsonCommand("migration", "show", "widen")
                         .get("state")
@@ -120,11 +129,13 @@ class BackupIT {
         Path dataDirectory = cluster.getConfig().getNode("g1-n1").dataDirectory();
         Files.createSymbolicLink(Files.createDirectories(dataDirectory).resolve("log"), logDirectory);
 
-        restoreBackup().assertExitCode(0);
+        replaceInManifest("\"g1\"", "\"g2\"");
+        restoreBackup("--single-copy", "--allow-other-group").assertExitCode(0);
         Files.write(witness, previousWitness);
 
         cluster.startProcess("g1-n1");
         assertThat(table.readRows(cluster.waitForPrimary(GROUP))).isEqualTo(expectedRows);
+        table.insertRows(1);
         assertThat(logDirectory.resolve("restored")).doesNotExist();
         cluster.getProcess("g1-n1").kill();
     }
@@ -146,6 +157,24 @@ class BackupIT {
         }
 
         assertThat(Succession.isSuccessor(epochs.getLast(), epochs.getFirst())).isTrue();
+    }
+
+    private void replaceInManifest(String text, String replacement) throws IOException {
+        Path file = backup.resolve("backup.json");
+        Files.writeString(file, Files.readString(file).replace(text, replacement));
+    }
+
+    private void assertOtherGroupIsRefused() throws IOException {
+        replaceInManifest("\"g1\"", "\"g2\"");
+        assertThat(restoreBackup().assertExitCode(3).stderr())
+                .contains("of group g2 into group g1", "--allow-other-group");
+        replaceInManifest("\"g2\"", "\"g1\"");
+
+        String clusterId = Credentials.read(cluster.getConfig()).clusterId().toString();
+        String otherClusterId = UUID.randomUUID().toString();
+        replaceInManifest(clusterId, otherClusterId);
+        assertThat(restoreBackup().assertExitCode(3).stderr()).contains("another cluster");
+        replaceInManifest(otherClusterId, clusterId);
     }
 
     private void assertDamageIsRefused() throws IOException {

@@ -35,7 +35,7 @@ class GroupRecoveryIT {
 
         recoverFrom(survivor).assertExitCode(0);
 
-        table.insertRows(10);
+        table.assertWritesAreRefused();
         cluster.getProcess(survivor).kill();
         cluster.startProcess(survivor);
         oldMembers.parallelStream().forEach(cluster::startProcess);
@@ -57,7 +57,11 @@ class GroupRecoveryIT {
                         .stderr())
                 .contains("another group identity");
 
-        table.addEmptyNodes(oldMembers);
+        table.assertWritesAreRefused();
+
+        table.addEmptyNodes(oldMembers.subList(0, 2));
+        table.insertRows(10);
+        table.addEmptyNodes(oldMembers.subList(2, 4));
         assertThat(table.listVoterIds()).hasSize(5);
         table.assertCompleteOnEveryMember();
     }

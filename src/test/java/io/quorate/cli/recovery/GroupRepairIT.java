@@ -196,8 +196,8 @@ class GroupRepairIT {
 
         CLUSTER.runJsonCommand("group", "recover", GROUP, "--from", survivor, "--accept-data-loss");
 
-        table.insertRows(10);
         waitUntil("the repair has ended", () -> !listProblems().contains("the group repair waits"));
         table.addEmptyNodes(lostNodes);
+        table.insertRows(10);
     }
 }

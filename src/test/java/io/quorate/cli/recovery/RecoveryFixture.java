@@ -2,6 +2,7 @@ package io.quorate.cli.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.quorate.cluster.NodeConfig;
 import io.quorate.cluster.admin.GroupView;
@@ -95,6 +96,35 @@ final class RecoveryFixture {
                 () -> catchThrowable(() -> readRows(node)) instanceof SQLException error
                         && error.getErrorCode() == 1290
                         && error.getMessage().contains(expectedReason));
+    }
+
+    /** Asserts that the primary of a recovered or restored group answers reads, and refuses each kind of change. */
+    void assertWritesAreRefused() throws SQLException {
+        String reason = "accepts writes once 3 of its 5 members hold the data";
+        assertThat(readRows(cluster.waitForPrimary(GROUP))).isNotEmpty();
+        for (String statement : List.of(
+                "DELETE FROM shop.items",
+                "CREATE TABLE shop.other (id INT PRIMARY KEY)",
+                "ALTER TABLE shop.items ADD COLUMN note INT",
+                "TRUNCATE shop.items")) {
+            try (Connection connection = cluster.connectToPrimary(GROUP)) {
+                SQLException error = catchThrowableOfType(
+                        SQLException.class, () -> connection.createStatement().execute(statement));
+                assertThat(error.getMessage()).as(statement).contains(reason);
+                assertThat(error.getErrorCode()).isEqualTo(1290);
+            }
+        }
+        assertThat(cluster.runCommand("status", "--problems").stdout())
+                .contains("writes are refused until 3 of the 5 members hold the data");
+    }
+
+    void waitUntilWritable() {
+        ClusterFixture.waitUntil(
+                "the group has no pending members",
+                () -> cluster.readGroup(GROUP)
+                        .findPrimaryStatus()
+                        .filter(status -> status.listPendingMembers().isEmpty())
+                        .isPresent());
     }
 
     void assertCompleteOnEveryMember() throws SQLException {

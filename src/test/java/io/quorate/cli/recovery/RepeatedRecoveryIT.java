@@ -50,7 +50,8 @@ class RepeatedRecoveryIT {
         recoverAndKillOldNode(table);
         if (isRestore) {
             table.eraseNode(CURRENT_ID);
-            cluster.runCommand("backup", "restore", backup, "--to", CURRENT_ID).assertExitCode(0);
+            cluster.runCommand("backup", "restore", backup, "--to", CURRENT_ID, "--single-copy")
+                    .assertExitCode(0);
             cluster.startProcess(CURRENT_ID);
         } else {
             cluster.startProcess(CURRENT_ID);
@@ -184,7 +185,8 @@ class RepeatedRecoveryIT {
         cluster.runCommand("backup", "create", GROUP, backup).assertExitCode(0);
         recoverAndKillOldNode(table);
         table.eraseNode(ABANDONED_ID);
-        cluster.runCommand("backup", "restore", backup, "--to", ABANDONED_ID).assertExitCode(0);
+        cluster.runCommand("backup", "restore", backup, "--to", ABANDONED_ID, "--single-copy")
+                .assertExitCode(0);
         startSoleMember(OLD_ID);
         cluster.executeSql(GROUP, "CREATE TABLE shop.added (id INT PRIMARY KEY)");
 
@@ -330,7 +332,7 @@ class RepeatedRecoveryIT {
     }
 
     private void recoverFrom(String id) {
-        cluster.runCommand("group", "recover", GROUP, "--from", id, "--accept-data-loss")
+        cluster.runCommand("group", "recover", GROUP, "--from", id, "--accept-data-loss", "--single-copy")
                 .assertExitCode(0);
     }
 }

@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 
 /**
@@ -20,6 +21,8 @@ public final class GroupViewBuilder {
     private final Map<Integer, State> states = new HashMap<>(Map.of(1, State.RUNNING));
     private final Map<Integer, Trust> trusts = new HashMap<>();
     private final Set<Integer> unreachable = new HashSet<>();
+    private final Set<Integer> pending = new TreeSet<>();
+    private final Set<Integer> withFormerData = new HashSet<>();
     private final Set<Integer> drained = new HashSet<>();
     private final Set<Integer> withoutTables = new HashSet<>();
     private final Set<Integer> withStalledLog = new HashSet<>();
@@ -48,6 +51,16 @@ public final class GroupViewBuilder {
     public GroupViewBuilder setUnreachable(Integer... nodeNumbers) {
         unreachable.addAll(List.of(nodeNumbers));
         return this;
+    }
+
+    public GroupViewBuilder setPending(Integer... nodeNumbers) {
+        pending.addAll(List.of(nodeNumbers));
+        return this;
+    }
+
+    public GroupViewBuilder setFormerData(Integer... nodeNumbers) {
+        withFormerData.addAll(List.of(nodeNumbers));
+        return setState(State.NO_PRIMARY, nodeNumbers).setTrust(Trust.STALE, nodeNumbers);
     }
 
     public GroupViewBuilder setDrained(Integer... nodeNumbers) {
@@ -108,7 +121,12 @@ public final class GroupViewBuilder {
     private GroupView.NodeView buildNode(int number) {
         Address address = new Address("host" + number, 1);
         GroupMember member = new GroupMember(
-                idPrefix + number, "aabbc".substring(number - 1, number), address, address, address, true);
+                idPrefix + number,
+                "aabbc".substring(number - 1, number),
+                address,
+                address,
+                address,
+                !pending.contains(number));
         if (unreachable.contains(number)) {
             return new GroupView.NodeView(member, null, "connection refused");
         }
@@ -116,7 +134,7 @@ public final class GroupViewBuilder {
         NodeStatus status = new NodeStatus(
                 member.id(),
                 name,
-                "1",
+                withFormerData.contains(number) ? "0" : "1",
                 state == State.RUNNING ? NodeStatus.Role.PRIMARY : NodeStatus.Role.REPLICA,
                 state,
                 trusts.getOrDefault(number, Trust.VERIFIED),
@@ -130,6 +148,7 @@ public final class GroupViewBuilder {
                 versions.get(number),
                 state == State.LAGGING ? 2.5 : 0,
                 List.of(),
+                pending.stream().map(pendingNumber -> idPrefix + pendingNumber).toList(),
                 List.of(),
                 new NodeStatus.Resources(
                         diskFreeBytes,

@@ -135,6 +135,7 @@ class ReportedIdentityTest {
                 0,
                 members,
                 List.of(),
+                List.of(),
                 new NodeStatus.Resources(1, 1, false, false, false, Instant.MAX, null),
                 new NodeStatus.Traffic(0, 0, null, null),
                 fields.length == 2 ? null : new NodeStatus.Usage(parseTime(fields[2]), parseTime(fields[3])));

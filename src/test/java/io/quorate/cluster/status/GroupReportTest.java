@@ -25,6 +25,18 @@ class GroupReportTest {
     }
 
     @Test
+    void explainsWhyRecoveredGroupRefusesWrites() {
+        group.setPending(2, 3, 4, 5).setFormerData(3).setUnreachable(4, 5);
+
+        assertThat(buildReport().problems().getFirst().severity()).isEqualTo(Problem.Severity.CRITICAL);
+        assertThat(buildReport().problems())
+                .map(Problem::description)
+                .anyMatch(text -> text.contains("writes are refused until 3 of the 5 members hold the data"))
+                .anyMatch(text -> text.contains("move its data directory away"))
+                .noneMatch(text -> text.contains("has no vote") || text.contains("check the network"));
+    }
+
+    @Test
     void excludesNodeWithStalledLogFromFailureToleranceAndAvailability() {
         group.setLogStalled(2);
 

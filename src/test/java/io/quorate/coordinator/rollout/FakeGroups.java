@@ -138,7 +138,9 @@ public final class FakeGroups implements GroupGateway {
         long epoch = Succession.createRestoredState(
                         1,
                         time,
-                        new LogBase(new LogPosition(1, 1), Succession.createMembership(new NodeId("n1"), "")),
+                        new LogBase(
+                                new LogPosition(1, 1),
+                                Succession.createMembership(new NodeId("n1"), Map.of(new NodeId("n1"), ""))),
                         new Random(1))
                 .epoch();
         restoredEpochs.put(group, epoch);

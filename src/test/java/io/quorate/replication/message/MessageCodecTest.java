@@ -121,7 +121,8 @@ class MessageCodecTest {
         assertThatThrownBy(() -> MessageCodec.decode(ByteBuffer.wrap(newerVersion)))
                 .hasMessageContaining(expected);
         assertThatThrownBy(() -> DurableState.decode(newerVersion)).hasMessageContaining(expected);
-        assertThatThrownBy(() -> Membership.decode(newerVersion)).hasMessageContaining(expected);
+        assertThatThrownBy(() -> Membership.decode(new byte[] {3}))
+                .hasMessageContaining("format version=3, supported version=2");
     }
 
     private static boolean isDecodable(byte[] bytes) {

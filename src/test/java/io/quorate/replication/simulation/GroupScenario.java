@@ -3,7 +3,9 @@ package io.quorate.replication.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.replication.OperationResult;
+import io.quorate.replication.RecoveryRequest;
 import java.time.Instant;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.params.Parameter;
@@ -95,6 +97,10 @@ abstract class GroupScenario {
     }
 
     OperationResult recoverGroup(Machine source, Instant recoveryTime) {
-        return group.runOperation(source, (protocol, callback) -> protocol.recoverGroup(recoveryTime, callback));
+        return recoverGroup(source, new RecoveryRequest(recoveryTime, Map.of()));
+    }
+
+    OperationResult recoverGroup(Machine source, RecoveryRequest request) {
+        return group.runOperation(source, (protocol, callback) -> protocol.recoverGroup(request, callback));
     }
 }

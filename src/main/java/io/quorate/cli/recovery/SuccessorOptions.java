@@ -1,0 +1,38 @@
+package io.quorate.cli.recovery;
+
+import io.quorate.cluster.GroupConfig;
+import io.quorate.cluster.admin.GroupMember;
+import io.quorate.platform.Majority;
+import java.util.List;
+import picocli.CommandLine.Option;
+
+/** Selects the members of the group that a recovery or a restore creates. */
+final class SuccessorOptions {
+    @Option(
+            names = "--single-copy",
+            description =
+                    "Make NODE the only member, which accepts writes at once and tolerates no failure until 'quorate node add'.")
+    private boolean singleCopy;
+
+    /** Returns the members besides {@code sourceId}. */
+    List<GroupMember> listOtherMembers(GroupConfig group, String sourceId) {
+        return group.nodes().stream()
+                .filter(node -> !singleCopy && !node.id().equals(sourceId))
+                .map(GroupMember::fromConfig)
+                .toList();
+    }
+
+    String describeNextSteps(GroupConfig group, String sourceId) {
+        List<String> otherIds =
+                listOtherMembers(group, sourceId).stream().map(GroupMember::id).toList();
+        int memberCount = otherIds.size() + 1;
+        if (memberCount > 1) {
+            return "The group accepts writes once %d of its %d members hold the data. Start %s with empty data directories, and restart the routers."
+                    .formatted(Majority.computeSize(memberCount), memberCount, String.join(", ", otherIds));
+        }
+        return "The group has one member and tolerates no failure. "
+                + (group.nodes().size() > 1
+                        ? "Start the other nodes with empty data directories, run 'quorate node add NODE...', and restart the routers."
+                        : "Restart the routers.");
+    }
+}
