@@ -1,5 +1,6 @@
 package io.quorate.store;
 
+import java.nio.file.Path;
 import static java.util.Objects.requireNonNull;
 import static org.rocksdb.SizeApproximationFlag.INCLUDE_FILES;
 import static org.rocksdb.SizeApproximationFlag.INCLUDE_MEMTABLES;
@@ -155,6 +156,15 @@ public final class Keyspace extends ReferenceCounted {
     /** Returns the exception for a failed read, and marks the store as damaged if its files are the cause. */
     public StoreException recordReadFailure(RocksDBException cause) {
         return database.recordFailure(new StoreException("cannot read from " + this, cause));
+    }
+
+    /** Marks the store as damaged and throws, if RocksDB cannot read all of the table file {@code path}. Blocks. */
+    public void verifyFile(Path path) {
+        try {
+            TableFileVerifier.verifyFile(getRocksDb(), path);
+        } catch (RocksDBException e) {
+            throw recordReadFailure(e);
+        }
     }
 
     /** Returns the size of the column family's files. */

@@ -48,12 +48,17 @@ public final class KeyspaceIterator implements AutoCloseable {
         iterator.prev();
     }
 
-    /** Throws after a read error, which must not pass for the end of the range. */
+    /** Records and throws a read error, which must not pass for the end of the range. */
     public boolean hasEntry() throws RocksDBException {
         if (iterator.isValid()) {
             return true;
         }
-        iterator.status();
+        try {
+            iterator.status();
+        } catch (RocksDBException e) {
+            var _ = keyspace.recordReadFailure(e);
+            throw e;
+        }
         return false;
     }
 

@@ -1,5 +1,7 @@
 package io.quorate.store;
 
+import org.rocksdb.ChecksumType;
+import io.quorate.store.sst.FlushedFiles;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
@@ -125,6 +127,9 @@ final class RocksOptions implements AutoCloseable {
     /** Indexes and filters take about 0.5% of the size of the files, and stay in the cache longer than data blocks. */
     private BlockBasedTableConfig createTableConfig() {
         return new BlockBasedTableConfig()
+                // A later RocksDB may default to a format that the direct reader refuses.
+                .setFormatVersion(FlushedFiles.MAX_FORMAT_VERSION)
+                .setChecksumType(ChecksumType.kXXH3)
                 .setBlockCache(cache)
                 .setFilterPolicy(bloomFilter)
                 .setCacheIndexAndFilterBlocks(true)

@@ -1,5 +1,6 @@
 package io.quorate.store;
 
+import java.nio.file.Path;
 import java.util.List;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.Options;
@@ -15,24 +16,28 @@ final class TableFileVerifier {
     private TableFileVerifier() {}
 
     static void verifyLiveFiles(RocksDB rocksDb) throws RocksDBException {
-        for (String path : listLiveFiles(rocksDb)) {
-            try (Options options =
-                            new Options().setTableFormatConfig(new BlockBasedTableConfig().setNoBlockCache(true));
-                    SstFileReader reader = new SstFileReader(options)) {
-                reader.open(path);
-                reader.verifyChecksum();
-            } catch (RocksDBException e) {
-                // A compaction may have deleted the file meanwhile.
-                if (listLiveFiles(rocksDb).contains(path)) {
-                    throw e;
-                }
+        for (Path path : listLiveFiles(rocksDb)) {
+            verifyFile(rocksDb, path);
+        }
+    }
+
+    /** Reads the footer and every block from the file system, unless {@code path} is no longer a live file. */
+    static void verifyFile(RocksDB rocksDb, Path path) throws RocksDBException {
+        try (Options options = new Options().setTableFormatConfig(new BlockBasedTableConfig().setNoBlockCache(true));
+                SstFileReader reader = new SstFileReader(options)) {
+            reader.open(path.toString());
+            reader.verifyChecksum();
+        } catch (RocksDBException e) {
+            // A compaction may have deleted the file meanwhile.
+            if (listLiveFiles(rocksDb).contains(path)) {
+                throw e;
             }
         }
     }
 
-    private static List<String> listLiveFiles(RocksDB rocksDb) {
+    private static List<Path> listLiveFiles(RocksDB rocksDb) {
         return rocksDb.getLiveFilesMetaData().stream()
-                .map(file -> file.path() + file.fileName())
+                .map(file -> Path.of(file.path(), file.fileName()))
                 .toList();
     }
 }

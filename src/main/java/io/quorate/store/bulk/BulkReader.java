@@ -7,7 +7,7 @@ import io.quorate.store.Store;
 import io.quorate.store.WriteTracker;
 import io.quorate.store.entry.EntryCursor;
 import io.quorate.store.entry.KeyRange;
-import io.quorate.store.sst.BlockChecksumException;
+import io.quorate.store.sst.TableFileException;
 import io.quorate.store.sst.FlushedFiles;
 import java.io.IOException;
 import java.util.List;
@@ -88,9 +88,10 @@ public final class BulkReader implements AutoCloseable {
                             access)) {
                 consumer.consumeEntries(entries);
             }
-        } catch (BlockChecksumException e) {
-            // Only a failure of RocksDB's own read marks the store as damaged.
-            readWithIterator(view, range, entries -> entries.copyRemainingTo((_, _, _, _) -> {}, _ -> {}));
+        } catch (TableFileException e) {
+            // A defect of the direct reader must not quarantine every node, so RocksDB confirms the damage. Its
+            // iterator could not, because it caches the footer and the index of a file.
+            keyspace.verifyFile(e.getPath());
             throw e;
         }
     }

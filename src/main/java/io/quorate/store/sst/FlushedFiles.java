@@ -16,6 +16,9 @@ import org.rocksdb.SstFileMetaData;
 
 /** The table files that hold a keyspace as of its last flush. Immutable. */
 public final class FlushedFiles {
+    /** The newest {@code format_version} that the reader supports. */
+    public static final int MAX_FORMAT_VERSION = 7;
+
     /** Sequences of files that do not overlap, from the newest data to the oldest. */
     private final List<List<SstFileMetaData>> levels = new ArrayList<>();
 
@@ -33,7 +36,7 @@ public final class FlushedFiles {
     /**
      * Opens a cursor that ignores the writes after {@code maxSequence}, and in which the entries of {@code newerCursors}
      * replace those of the files. If a compaction has replaced one of the files, this method can throw
-     * {@link java.nio.file.NoSuchFileException}, and the cursor {@link java.io.EOFException}.
+     * {@link java.nio.file.NoSuchFileException}, and the cursor {@link TableFileException}.
      */
     public EntryCursor openCursor(List<EntryCursor> newerCursors, KeyRange range, long maxSequence, FileAccess access)
             throws IOException {
@@ -41,7 +44,8 @@ public final class FlushedFiles {
         try {
             for (List<SstFileMetaData> level : levels) {
                 List<SstFileMetaData> overlapping = level.stream()
-                        .filter(file -> overlapsRange(file, range))
+                        // The entries of an ingested file store 0, and only the metadata has their sequence number.
+                        .filter(file -> file.smallestSeqno() <= maxSequence && overlapsRange(file, range))
                         .toList();
                 if (!overlapping.isEmpty()) {
                     List<SstFile> files = new ArrayList<>();

@@ -1,5 +1,7 @@
 package io.quorate.store.sst;
 
+import java.util.Arrays;
+import java.nio.channels.ClosedChannelException;
 import static io.quorate.store.sst.SstFormat.BLOCK_TRAILER_BYTES;
 import static io.quorate.store.sst.SstFormat.FOOTER_BYTES;
 import static io.quorate.store.sst.SstFormat.FOOTER_VERSION_OFFSET;
@@ -21,11 +23,11 @@ import org.jspecify.annotations.Nullable;
 /** Reads the blocks of a table file, verifying their checksums. Refuses format features that the store does not use. */
 final class SstFile implements Closeable {
     private static final int MIN_FORMAT_VERSION = 5;
-    private static final int MAX_FORMAT_VERSION = 7;
     private static final int CACHED_READAHEAD_BYTES = 64 << 10;
     /** Usually includes the blocks that the footer refers to. */
     private static final int TAIL_BYTES = 8 << 10;
     // Footer fields from format version 6 on.
+    private static final int FOOTER_CHECKSUM_OFFSET = 5;
     private static final int CHECKSUM_SALT_OFFSET = 9;
     private static final int META_INDEX_LENGTH_OFFSET = 13;
     // The bits of a block's last four bytes.
@@ -62,16 +64,23 @@ final class SstFile implements Closeable {
         int version = Integer.reverseBytes(tail.readInt());
         if (Long.reverseBytes(tail.readLong()) != SstFormat.MAGIC_NUMBER
                 || version < MIN_FORMAT_VERSION
-                || version > MAX_FORMAT_VERSION
+                || version > FlushedFiles.MAX_FORMAT_VERSION
                 || array[start] != SstFormat.CHECKSUM_XXH3) {
             throw createError(
                     "unsupported footer with format_version=%d, checksum_type=%d".formatted(version, array[start]));
         }
         if (version == MIN_FORMAT_VERSION) {
             ByteReader handles = new ByteReader(array, start + 1, FOOTER_VERSION_OFFSET - 1);
-            return new Footer(BlockHandle.readFrom(handles), BlockHandle.readFrom(handles));
+            try {
+                return new Footer(BlockHandle.readFrom(handles), BlockHandle.readFrom(handles));
+            } catch (IllegalArgumentException e) {
+                throw createError("malformed block handle in the footer: " + e.getMessage());
+            }
         }
         checksumSalt = readFixedInt(array, start + CHECKSUM_SALT_OFFSET);
+        byte[] footer = Arrays.copyOfRange(array, start, start + FOOTER_BYTES);
+        Arrays.fill(footer, FOOTER_CHECKSUM_OFFSET, CHECKSUM_SALT_OFFSET, (byte) 0);
+        verifyChecksum(footer, 0, FOOTER_BYTES - 1, footerOffset, readFixedInt(array, start + FOOTER_CHECKSUM_OFFSET));
         int length = readFixedInt(array, start + META_INDEX_LENGTH_OFFSET);
         return new Footer(new BlockHandle(footerOffset - BLOCK_TRAILER_BYTES - length, length), null);
     }
@@ -83,19 +92,20 @@ final class SstFile implements Closeable {
 
     /** Like {@link #readEntries(BlockHandle)}, and reads ahead toward {@code lastBlock}. */
     ByteReader readEntries(BlockHandle handle, BlockHandle lastBlock) throws IOException {
+        // The footer of format version 5 has no checksum.
+        if (handle.offset() < 0
+                || handle.length() < 0
+                || handle.offset() > size - FOOTER_BYTES - BLOCK_TRAILER_BYTES - handle.length()) {
+            throw createError("block with offset=%d, length=%d exceeds file size=%d"
+                    .formatted(handle.offset(), handle.length(), size));
+        }
         int start = loadWindow(
                 handle.offset(),
                 handle.length() + BLOCK_TRAILER_BYTES,
                 lastBlock.offset() + lastBlock.length() + BLOCK_TRAILER_BYTES);
         byte[] array = window.array();
         int compressionType = Byte.toUnsignedInt(array[start + handle.length()]);
-        int salt = checksumSalt == 0
-                ? 0
-                : checksumSalt ^ ((int) handle.offset() + (int) (handle.offset() >>> Integer.SIZE));
-        if (SstFormat.computeChecksum(array, start, handle.length(), compressionType) + salt
-                != readFixedInt(array, start + handle.length() + 1)) {
-            throw new BlockChecksumException(path, handle.offset());
-        }
+        verifyChecksum(array, start, handle.length(), handle.offset(), readFixedInt(array, start + handle.length() + 1));
         return switch (compressionType) {
             case SstFormat.COMPRESSION_NONE -> locateEntries(array, start, handle.length());
             case SstFormat.COMPRESSION_LZ4 -> decompressEntries(new ByteReader(array, start, handle.length()));
@@ -103,8 +113,18 @@ final class SstFile implements Closeable {
         };
     }
 
-    IOException createError(String problem) {
-        return new IOException("cannot read table file " + path + ": " + problem);
+    /** The checksum covers {@code length} bytes and the byte after them, which are at {@code fileOffset}. */
+    private void verifyChecksum(byte[] array, int start, int length, long fileOffset, int expected)
+            throws TableFileException {
+        int salt = checksumSalt == 0 ? 0 : checksumSalt ^ ((int) fileOffset + (int) (fileOffset >>> Integer.SIZE));
+        if (SstFormat.computeChecksum(array, start, length, Byte.toUnsignedInt(array[start + length])) + salt
+                != expected) {
+            throw createError("checksum mismatch at offset " + fileOffset);
+        }
+    }
+
+    TableFileException createError(String problem) {
+        return new TableFileException(path, problem);
     }
 
     @Override
@@ -146,9 +166,16 @@ final class SstFile implements Closeable {
                     ? window.clear().limit(windowBytes)
                     : ByteBuffer.allocate(windowBytes);
             windowOffset = offset;
-            access.readFully(channel, offset, window);
+            try {
+                access.readFully(channel, offset, window);
+            } catch (ClosedChannelException e) {
+                // An interrupt says nothing about the file.
+                throw e;
+            } catch (IOException e) {
+                throw new TableFileException(path, e);
+            }
             if (window.position() < length) {
-                throw new EOFException("table file " + path + " ends before offset " + (offset + length));
+                throw createError("it ends before offset " + (offset + length));
             }
         }
         return (int) (offset - windowOffset);

@@ -1,5 +1,12 @@
 package io.quorate.store.sst;
 
+import java.io.RandomAccessFile;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import io.quorate.store.StoreException;
+import io.quorate.store.bulk.RangeSplitter;
+import io.quorate.store.bulk.KeyspaceView;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -150,6 +157,68 @@ class TableFilesTest {
         assertThatThrownBy(() -> readEntries(ALL_KEYS)).hasMessageContaining("checksum mismatch");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void readsCorrectlyOrRefusesAfterEveryBitFlipInTheFooter(boolean isIngested) throws IOException, RocksDBException {
+        Path path = createFile(isIngested);
+        long size = Files.size(path);
+        for (long offset = size - SstFormat.FOOTER_BYTES; offset < size; offset++) {
+            for (int bit = 0; bit < Byte.SIZE; bit++) {
+                flipBits(path, offset, 1 << bit);
+                Throwable failure = catchThrowable(
+                        () -> assertThat(readEntries(ALL_KEYS)).isEqualTo(List.copyOf(expected.entrySet())));
+                // The footer of an ingested file has padding and no checksum.
+                if (failure != null || !isIngested) {
+                    assertThat(failure).as("offset=%d, bit=%d", offset, bit).isInstanceOf(TableFileException.class);
+                }
+                flipBits(path, offset, 1 << bit);
+            }
+        }
+    }
+
+    /** The distances are those of the magic number, the footer's handle and the meta index block. */
+    @ParameterizedTest
+    @CsvSource({"false, 1", "false, 37", "false, 60", "true, 1", "true, 52", "true, 60"})
+    void marksStoreAsDamagedIfOnlyTheDirectReadSeesTheDamage(boolean isIngested, int distanceFromEnd)
+            throws IOException, RocksDBException {
+        Path path = createFile(isIngested);
+        flipBits(path, Files.size(path) - distanceFromEnd, 0x40);
+
+        try (BulkReader reader = new BulkReader(store, keyspace);
+                ReadView view = store.openReadView()) {
+            assertThatThrownBy(() -> reader.readRange(view, ALL_KEYS, FileAccess.CACHED, TableFilesTest::readEntries))
+                    .isInstanceOf(StoreException.class);
+        }
+        assertThat(store.isDamaged()).isTrue();
+    }
+
+    @Test
+    void marksStoreAsDamagedIfARangeSplitReadsADamagedBlock() throws IOException, RocksDBException {
+        flipBits(createFile(false), 100, 1);
+
+        try (ReadView view = store.openReadView()) {
+            assertThatThrownBy(() -> RangeSplitter.splitKeyspace(KeyspaceView.of(view, keyspace), null, _ -> 1))
+                    .hasMessageContaining("checksum mismatch");
+        }
+        assertThat(store.isDamaged()).isTrue();
+    }
+
+    @Test
+    void hidesFileThatWasIngestedOverOlderEntriesAfterTheSnapshot() throws IOException, RocksDBException {
+        createFile(false);
+        List<Map.Entry<String, String>> expectedEntries = List.copyOf(new TreeMap<>(expected).entrySet());
+
+        try (BulkReader reader = new BulkReader(store, keyspace)) {
+            ingestChanges();
+
+            reader.readRange(
+                    openViews.getFirst(),
+                    ALL_KEYS,
+                    FileAccess.CACHED,
+                    cursor -> assertThat(readEntries(cursor)).isEqualTo(expectedEntries));
+        }
+    }
+
     @Test
     void acceptsSnapshotWhoseIngestedFilesHaveIndexesAtNearlyEqualOffsets() throws IOException, RocksDBException {
         for (int key = 0; key < 8; key++) {
@@ -169,6 +238,31 @@ class TableFilesTest {
             writer.addTombstone(new byte[] {-1}, 0, 1);
             assertThatThrownBy(() -> writer.addTombstone(new byte[] {1}, 0, 1))
                     .hasMessageContaining("not in key order");
+        }
+    }
+
+    /** Returns the keyspace's only file. */
+    private Path createFile(boolean isIngested) throws IOException, RocksDBException {
+        if (isIngested) {
+            ingestChanges();
+            store.getApplier().writeBatch();
+        } else {
+            writeChangesAndOpenView();
+            store.flush();
+        }
+        var file = keyspace.getRocksDb().getColumnFamilyMetaData(keyspace.getHandle()).levels().stream()
+                .flatMap(level -> level.files().stream())
+                .findFirst()
+                .orElseThrow();
+        return Path.of(file.path(), file.fileName());
+    }
+
+    private static void flipBits(Path path, long offset, int mask) throws IOException {
+        try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+            file.seek(offset);
+            int value = file.read();
+            file.seek(offset);
+            file.write(value ^ mask);
         }
     }
 
