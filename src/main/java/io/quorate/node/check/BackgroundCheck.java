@@ -58,8 +58,7 @@ final class BackgroundCheck {
         // Polled in every role, so that the pause starts with the build, and a promotion does not extend it.
         boolean isPaused = buildPause.isActive();
         long writableEpoch = context.commits().getWritableEpoch();
-        if (writableEpoch == CommitService.NO_EPOCH
-                || !context.store().getGroupVersion().isAtLeast(GroupVersion.V2)) {
+        if (writableEpoch == CommitService.NO_EPOCH) {
             return;
         }
         if (writableEpoch != epoch) {
@@ -143,7 +142,7 @@ final class BackgroundCheck {
     private CheckApi.StepResult runStep(Set<String> requiredNodes) {
         CheckApi.StepResult result = runner.runStep(catalog -> prepareStep(catalog, requiredNodes), requiredNodes);
         // The rows of a rewritten table are in keyspaces that this pass does not read.
-        PassProgress next = (Objects.equals(result.keyspaceSkipped(), false) ? progress : progress.discardCoverage())
+        PassProgress next = (result.keyspaceSkipped() ? progress.discardCoverage() : progress)
                 .excludeUnquarantined(result, arbiter::fetchDamage)
                 .recordStep(result);
         if (next.pass().isFinished() || nextSave.isExpired()) {

@@ -52,10 +52,7 @@ final class CheckRunner {
     CheckApi.Plan planPass() {
         requireEpoch();
         long logIndex = context.store().getAppliedIndex();
-        // Earlier releases answer with an empty digest.
-        boolean comparesMetadata = context.store().getGroupVersion().isAtLeast(GroupVersion.V3);
         return new CheckApi.Plan(CheckedIndex.listIndexes(context.store().getCatalog()).keySet().stream()
-                .filter(keyspaceId -> comparesMetadata || keyspaceId != CheckedIndex.METADATA.keyspaceId())
                 .map(keyspaceId -> new ScanPosition(keyspaceId, "", logIndex, Set.of()))
                 .toList());
     }
@@ -191,10 +188,6 @@ final class CheckRunner {
         long epoch = context.commits().getWritableEpoch();
         if (epoch == CommitService.NO_EPOCH) {
             throw createInterruption("it is not the primary");
-        }
-        if (!context.store().getGroupVersion().isAtLeast(GroupVersion.V2)) {
-            throw OperationException.ofRefusal(
-                    "a consistency check needs group version 2; upgrade every node of group " + context.group());
         }
         return epoch;
     }

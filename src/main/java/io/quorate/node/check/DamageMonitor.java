@@ -248,9 +248,6 @@ final class DamageMonitor {
 
     /** A peer must not copy tables that a repair may yet reject, because nothing would list that peer. Blocks. */
     boolean isSnapshotSource() {
-        if (!context.store().getGroupVersion().isAtLeast(GroupVersion.V2)) {
-            return true;
-        }
         // A returning node has not applied the start of the repair yet.
         return !externalOpenGuard.isActive()
                 && readLocalState()
@@ -294,16 +291,10 @@ final class DamageMonitor {
     }
 
     private void advanceRepair(QuarantineFiles.Marker current) {
-        boolean hasLeases = context.store().getGroupVersion().isAtLeast(GroupVersion.V2);
-        if (!repair.isAttemptDue()) {
-            if (hasLeases && repair.isRunning()) {
-                arbiter.requestLease(current.differenceIndex());
-            }
-        } else if (hasLeases) {
+        if (repair.isAttemptDue()) {
             arbiter.tryStartRepair(current.differenceIndex(), () -> preserveTables(current), repair::startRepair);
-        } else if (!current.isDivergent()) {
-            preserveTables(current);
-            repair.startRepair(null);
+        } else if (repair.isRunning()) {
+            arbiter.requestLease(current.differenceIndex());
         }
     }
 

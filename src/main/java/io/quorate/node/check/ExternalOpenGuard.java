@@ -91,7 +91,6 @@ final class ExternalOpenGuard {
     /** Returns those of {@code nodes} that report an open by another program and no comparison since. Blocks. */
     Set<String> fetchOpenedNodes(Set<String> nodes, Consumer<String> failureListener) {
         Set<String> openedNodes = new TreeSet<>();
-        if (isUncompared || context.store().getGroupVersion().isAtLeast(GroupVersion.V3)) {
             Map<String, Response> responses = service.callNodesWithRetry(nodes, true, RESPONSE_TIMEOUT);
             for (String node : List.copyOf(nodes)) {
                 Response response = responses.get(node);
@@ -101,7 +100,6 @@ final class ExternalOpenGuard {
                     openedNodes.add(node);
                 }
             }
-        }
         return openedNodes;
     }
 

@@ -37,8 +37,8 @@ final class RepairArbiter {
      *
      * @param source the only node that a permitted repair may copy, or null if any intact node may be
      * @param senderUncompared see {@link CheckState#isUncompared}
-     * @param outOfService whether the node serves no reads or knows no primary; false from earlier releases
-     * @param promotionObstacle why the node could not become the primary if a repair chose it; null from earlier releases
+     * @param outOfService whether the node serves no reads or knows no primary
+     * @param promotionObstacle why the node could not become the primary if a repair chose it
      */
     record Response(
             boolean damaged,

@@ -105,7 +105,7 @@ final class RepairStarter {
     }
 
     private Set<String> listNodesToNotify() {
-        if (!isWritablePrimary() || !context.store().getGroupVersion().isAtLeast(GroupVersion.V3)) {
+        if (!isWritablePrimary()) {
             return Set.of();
         }
         CheckState state = CheckState.readState(context.store());

@@ -41,13 +41,13 @@ public final class CheckApi {
      *
      * @param remaining the positions of the keyspaces that the step did not finish
      * @param ranges the ranges that were compared
-     * @param keyspaceSkipped whether a requested keyspace no longer exists; null from a release that does not tell
+     * @param keyspaceSkipped whether a requested keyspace no longer exists
      */
     public record StepResult(
             long logIndex,
             List<ScanPosition> remaining,
             List<RangeResult> ranges,
-            @Nullable Boolean keyspaceSkipped) {}
+            boolean keyspaceSkipped) {}
 
     /**
      * The comparison of one key range.

@@ -76,7 +76,7 @@ public final class GroupCheck {
             logIndex = step.logIndex();
             step.ranges().forEach(this::recordRange);
             pass = pass.advancePositions(step.remaining());
-            hasScannedAll &= Objects.equals(step.keyspaceSkipped(), false);
+            hasScannedAll &= !step.keyspaceSkipped();
             reportProgress(pass);
         }
         return hasScannedAll;
@@ -173,12 +173,6 @@ public final class GroupCheck {
             if (rangeCount == 0) {
                 expectedNodes.clear();
                 view.listStatuses().forEach(status -> expectedNodes.add(status.id()));
-            }
-            if (view.findPrimaryStatus()
-                    .filter(status -> status.groupVersion() == null)
-                    .isPresent()) {
-                throw OperationException.ofRefusal(
-                        "a consistency check needs group version 2; upgrade every node of group " + group.name());
             }
             primary = view.findPrimary()
                     .orElseThrow(() -> new OperationException(
