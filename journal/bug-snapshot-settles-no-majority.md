@@ -19,5 +19,26 @@ at its first comparison. A new node serves the unopened voter's copy, right or w
 **Tests.** `letsNoSingleUnopenedVoterWinOrLose` and `overrulesNoDisputedNode` in `RangeVerdictTest`. `ExternalChangeIT.keepsUnchangedMinorityInServiceUntilRepair`
 replaces `repairsAChangedMajority`, which required two voters to overwrite three: the digests of this bug.
 
-**Open.** The damaged voter serves until `group repair`. `RangeVerdictTest.reportsDamagedVoterIfEveryOtherWasOpened` is the expected failure.
-Its digests equal those of four changed voters beside an intact one, so a fix needs evidence of whether the tool wrote.
+## Evidence of a write
+
+The damaged voter still served alone until `group repair`. Its digests equal those of four changed voters beside an intact one, so the verdict needs
+evidence of whether the tool wrote.
+
+| Option | Result |
+|---|---|
+| Record the sequence number and the column families at a shutdown | No record after a crash, which is when an operator inspects the files |
+| Compare only those two | `deleteFilesInRanges` removes rows and changes neither (`ExternalChange.DELETE_FILES`) |
+| **Keep a hard link to the store's MANIFEST** | A tool's open replaces the MANIFEST, so the link has the state at the shutdown or crash. RocksDB reads both, and the node compares the sequence numbers, the column families and their files. It costs one link at a start, and two read-only opens after a tool's. |
+
+An open that changed none of them counts as none. The four nodes then serve at once, and the check repairs the fifth.
+
+**Limits.** A compaction or a harmless write by the tool counts as a change, because it cannot be told from a harmful one without a comparison; the verdicts above
+then apply. A tool that appends to the MANIFEST (`reuse_manifest_on_open`, off by default) always counts as a change, unless a second tool then replaces that MANIFEST.
+
+**A later finding.** The suspicion that one replaces the finding that protects an absent node was wrong: findings with different nodes coexist, and one ends only after a scan
+with all of its nodes (`OpenFindingsTest`). The real gap was an opened node that was absent when the finding was made, and so was not named. Now no opened node is overruled in an index with an
+open `no_majority`.
+
+**Tests.** `ExternalChangeTest.ignoresOpensWithoutWriteAfterCrashes` failed without the link. `ExternalChangeIT.repairsDamagedVoterIfEveryOtherWasOnlyOpened` replaces the expected failure in
+`RangeVerdictTest`, whose input stated that the four were suspect. The cases of `ExternalChangeTest` and `ExternalChangeIT` that need a suspect node with intact rows now delete an absent key instead of only opening.
+`RangeVerdictTest.overrulesNoDisputedNode` now has a finding that does not name the overruled nodes.

@@ -10,18 +10,23 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
+import org.rocksdb.RocksDBException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Detects that another program has opened the RocksDB {@code directory} for writing (journal/bug-silent-damage-is-served.md).
+ * Detects that another program may have changed the RocksDB {@code directory} (journal/bug-silent-damage-is-served.md).
  *
- * <p>Each such open creates a write-ahead log file with a new number. The store never writes to that file, so RocksDB
+ * <p>Each open for writing creates a write-ahead log file with a new number. The store never writes to that file, so RocksDB
  * keeps it until the next open, and a crash leaves the same file as a shutdown.
+ *
+ * <p>Such an open also replaces the MANIFEST. A hard link keeps the store's own, which has the state at the last shutdown
+ * or crash. An open that has left that state unchanged counts as none (journal/bug-snapshot-settles-no-majority.md).
  */
 record ExternalOpenDetector(Path directory) {
     private static final Logger LOG = LoggerFactory.getLogger(ExternalOpenDetector.class);
     private static final String RECORD_NAME = "last-open";
+    private static final String MANIFEST_LINK_NAME = "last-open-manifest";
     private static final String MARKER_NAME = "opened-externally";
 
     /** Must precede the store's own open. It removes the record, so that a crash during that open sets no marker. */
@@ -31,7 +36,7 @@ record ExternalOpenDetector(Path directory) {
             return;
         }
         try {
-            if (isRecordCurrent(record)) {
+            if (isRecordCurrent(record) || isStateUnchanged()) {
                 Files.delete(record);
             } else {
                 // A rename needs no free block.
@@ -53,6 +58,31 @@ record ExternalOpenDetector(Path directory) {
         }
     }
 
+    /** Returns false without evidence. A link that is older than the store's last MANIFEST has a lower sequence number. */
+    private boolean isStateUnchanged() {
+        Path link = directory.resolve(MANIFEST_LINK_NAME);
+        Path scratch = directory.resolve(MANIFEST_LINK_NAME + ".tmp");
+        try {
+            // A program that reuses the MANIFEST has appended its changes to the link too.
+            if (!Files.exists(link) || Files.isSameFile(link, findManifest())) {
+                return false;
+            }
+            Directories.deleteRecursively(scratch);
+            Path manifest = Files.createLink(Files.createDirectory(scratch).resolve("MANIFEST-000001"), link);
+            Files.writeString(scratch.resolve("CURRENT"), manifest.getFileName() + "\n");
+            return DatabaseFingerprint.readFingerprint(scratch).equals(DatabaseFingerprint.readFingerprint(directory));
+        } catch (IOException | RocksDBException e) {
+            LOG.warn("cannot determine whether another program has changed {}: {}", directory, e.getMessage());
+            return false;
+        } finally {
+            Directories.deleteRecursively(scratch);
+        }
+    }
+
+    private Path findManifest() throws IOException {
+        return directory.resolve(Files.readString(directory.resolve("CURRENT")).strip());
+    }
+
     /** Must follow the store's own open. A failure is only logged, because a store must open on a full disk. */
     void recordOpen() {
         Path temporaryFile = directory.resolve(RECORD_NAME + ".tmp");
@@ -64,11 +94,14 @@ record ExternalOpenDetector(Path directory) {
                     StandardOpenOption.TRUNCATE_EXISTING,
                     StandardOpenOption.SYNC);
             Files.move(temporaryFile, directory.resolve(RECORD_NAME), StandardCopyOption.ATOMIC_MOVE);
+            Path link = directory.resolve(MANIFEST_LINK_NAME);
+            Files.deleteIfExists(link);
+            Files.createLink(link, findManifest());
             Directories.syncDirectory(directory);
         } catch (IOException | UncheckedIOException e) {
             LOG.warn(
-                    "cannot write {}, so the next start cannot detect changes by other programs: {}",
-                    temporaryFile,
+                    "cannot record the open of {}, which the next start needs to detect changes by other programs: {}",
+                    directory,
                     e.getMessage());
         }
     }

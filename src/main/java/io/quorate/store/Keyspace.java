@@ -1,10 +1,10 @@
 package io.quorate.store;
 
-import java.nio.file.Path;
 import static java.util.Objects.requireNonNull;
 import static org.rocksdb.SizeApproximationFlag.INCLUDE_FILES;
 import static org.rocksdb.SizeApproximationFlag.INCLUDE_MEMTABLES;
 
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executor;

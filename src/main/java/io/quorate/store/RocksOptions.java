@@ -1,13 +1,13 @@
 package io.quorate.store;
 
-import org.rocksdb.ChecksumType;
-import io.quorate.store.sst.FlushedFiles;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.quorate.store.sst.FlushedFiles;
 import java.util.List;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
+import org.rocksdb.ChecksumType;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;

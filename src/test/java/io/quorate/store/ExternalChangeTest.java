@@ -58,8 +58,8 @@ class ExternalChangeTest {
     }
 
     @ParameterizedTest
-    @EnumSource
-    void reportsExternalOpenAcrossRestartsUntilItIsCleared(ExternalChange change) throws RocksDBException {
+    @EnumSource(names = "OPEN_ONLY", mode = EnumSource.Mode.EXCLUDE)
+    void reportsExternalChangeAcrossRestartsUntilItIsCleared(ExternalChange change) throws RocksDBException {
         setGroupVersion(GroupVersion.V3);
 
         reopenAfter(change);
@@ -74,10 +74,38 @@ class ExternalChangeTest {
     }
 
     @Test
+    void ignoresOpensWithoutWriteAfterCrashes() throws RocksDBException {
+        setGroupVersion(GroupVersion.V3);
+        for (int id = 2; id < 5; id++) {
+            fixture.changeRow(null, fixture.encodeRow(id, id, "unflushed"));
+            fixture.close();
+            ExternalChange.OPEN_ONLY.applyChange(directory);
+            ExternalChange.OPEN_ONLY.applyChange(directory);
+            fixture.reopenStore();
+
+            assertThat(fixture.getStore().wasOpenedExternally()).isFalse();
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = "OPEN_ONLY", mode = EnumSource.Mode.EXCLUDE)
+    void reportsChangeThatAnOpenWithoutWriteFollows(ExternalChange change) throws RocksDBException {
+        setGroupVersion(GroupVersion.V3);
+        fixture.close();
+        change.applyChange(directory);
+        ExternalChange.OPEN_ONLY.applyChange(directory);
+        fixture.reopenStore();
+        assertThat(fixture.getStore().wasOpenedExternally()).isTrue();
+
+        reopenAfter(ExternalChange.OPEN_ONLY);
+        assertThat(fixture.getStore().wasOpenedExternally()).isTrue();
+    }
+
+    @Test
     void ignoresOpenThatAnEarlierReleaseCouldHaveMade() throws RocksDBException {
         setGroupVersion(GroupVersion.V2);
 
-        reopenAfter(ExternalChange.OPEN_ONLY);
+        reopenAfter(ExternalChange.DELETE_ABSENT_KEY);
 
         assertThat(fixture.getStore().wasOpenedExternally()).isFalse();
     }
@@ -85,7 +113,7 @@ class ExternalChangeTest {
     @Test
     void reportsNothingAfterSnapshotFlushesAndCrashes(@TempDir Path scratch) throws RocksDBException {
         setGroupVersion(GroupVersion.V3);
-        reopenAfter(ExternalChange.OPEN_ONLY);
+        reopenAfter(ExternalChange.DELETE_ABSENT_KEY);
         Store store = fixture.getStore();
         // Only damaged tables accept a snapshot of their own applied index.
         store.setDamaged(true);

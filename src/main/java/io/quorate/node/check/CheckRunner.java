@@ -9,7 +9,6 @@ import io.quorate.cluster.admin.check.ScanPosition;
 import io.quorate.replication.Member;
 import io.quorate.replication.ReplicationStatus;
 import io.quorate.sql.CommitService;
-import io.quorate.store.GroupVersion;
 import io.quorate.store.ReadView;
 import io.quorate.store.catalog.Catalog;
 import io.quorate.store.payload.CheckEntry;

@@ -159,9 +159,10 @@ final class CheckStep {
         Set<String> openedNodes = reference == null && !RangeVerdict.isUnanimous(digests)
                 ? externalOpenGuard.fetchOpenedNodes(digests.keySet(), digests::remove)
                 : Set.of();
-        // A majority that has formed since a NO_MAJORITY finding may consist of snapshots of the damaged copy.
+        // A majority that has formed since a NO_MAJORITY finding may consist of snapshots of the damaged copy. That
+        // finding does not name the nodes that were absent.
         Predicate<String> isDisputed =
-                node -> openedNodes.contains(node) && openFindings.hasNoMajority(index.keyspaceId(), node);
+                node -> openedNodes.contains(node) && openFindings.hasNoMajority(index.keyspaceId());
         return RangeVerdict.compareDigests(
                         digests, voters, openedNodes, reference, state.getPendingNodes(), index.isPrimaryKey())
                 .requireConfirmation(isDisputed, digests, state.getPendingNodes());

@@ -8,7 +8,6 @@ import io.quorate.node.check.RepairArbiter.Response;
 import io.quorate.node.replica.TableRepair;
 import io.quorate.replication.Member;
 import io.quorate.sql.CommitService;
-import io.quorate.store.GroupVersion;
 import io.quorate.store.ReadView;
 import io.quorate.store.StoreException;
 import java.time.Duration;

@@ -3,7 +3,6 @@ package io.quorate.node.check;
 import io.quorate.replication.Member;
 import io.quorate.replication.NodeId;
 import io.quorate.sql.CommitService;
-import io.quorate.store.GroupVersion;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -91,15 +90,15 @@ final class ExternalOpenGuard {
     /** Returns those of {@code nodes} that report an open by another program and no comparison since. Blocks. */
     Set<String> fetchOpenedNodes(Set<String> nodes, Consumer<String> failureListener) {
         Set<String> openedNodes = new TreeSet<>();
-            Map<String, Response> responses = service.callNodesWithRetry(nodes, true, RESPONSE_TIMEOUT);
-            for (String node : List.copyOf(nodes)) {
-                Response response = responses.get(node);
-                if (response == null) {
-                    failureListener.accept(node);
-                } else if (response.uncompared()) {
-                    openedNodes.add(node);
-                }
+        Map<String, Response> responses = service.callNodesWithRetry(nodes, true, RESPONSE_TIMEOUT);
+        for (String node : List.copyOf(nodes)) {
+            Response response = responses.get(node);
+            if (response == null) {
+                failureListener.accept(node);
+            } else if (response.uncompared()) {
+                openedNodes.add(node);
             }
+        }
         return openedNodes;
     }
 

@@ -62,11 +62,9 @@ record OpenFindings(List<Finding> findings) {
                         finding -> finding.keyspaceId() == keyspaceId && finding.kind() == Finding.Kind.INDEX_MISMATCH);
     }
 
-    boolean hasNoMajority(long keyspaceId, String node) {
+    boolean hasNoMajority(long keyspaceId) {
         return findings.stream()
-                .anyMatch(finding -> finding.keyspaceId() == keyspaceId
-                        && finding.kind() == Finding.Kind.NO_MAJORITY
-                        && finding.nodes().contains(node));
+                .anyMatch(finding -> finding.keyspaceId() == keyspaceId && finding.kind() == Finding.Kind.NO_MAJORITY);
     }
 
     /** Returns whether {@code node} may hold the only copy of some rows, so that its tables must not be replaced. */

@@ -6,7 +6,6 @@ import io.quorate.replication.NodeId;
 import io.quorate.replication.Role;
 import io.quorate.replication.RoleState;
 import io.quorate.sql.CommitService;
-import io.quorate.store.GroupVersion;
 import java.time.Duration;
 import java.util.Set;
 import java.util.TreeSet;

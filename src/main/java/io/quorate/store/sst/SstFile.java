@@ -1,7 +1,5 @@
 package io.quorate.store.sst;
 
-import java.util.Arrays;
-import java.nio.channels.ClosedChannelException;
 import static io.quorate.store.sst.SstFormat.BLOCK_TRAILER_BYTES;
 import static io.quorate.store.sst.SstFormat.FOOTER_BYTES;
 import static io.quorate.store.sst.SstFormat.FOOTER_VERSION_OFFSET;
@@ -13,11 +11,12 @@ import io.quorate.schema.ByteReader;
 import io.quorate.schema.ByteWriter;
 import io.quorate.store.sst.SstFormat.BlockHandle;
 import java.io.Closeable;
-import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the blocks of a table file, verifying their checksums. Refuses format features that the store does not use. */
@@ -105,7 +104,8 @@ final class SstFile implements Closeable {
                 lastBlock.offset() + lastBlock.length() + BLOCK_TRAILER_BYTES);
         byte[] array = window.array();
         int compressionType = Byte.toUnsignedInt(array[start + handle.length()]);
-        verifyChecksum(array, start, handle.length(), handle.offset(), readFixedInt(array, start + handle.length() + 1));
+        verifyChecksum(
+                array, start, handle.length(), handle.offset(), readFixedInt(array, start + handle.length() + 1));
         return switch (compressionType) {
             case SstFormat.COMPRESSION_NONE -> locateEntries(array, start, handle.length());
             case SstFormat.COMPRESSION_LZ4 -> decompressEntries(new ByteReader(array, start, handle.length()));

@@ -104,6 +104,28 @@ class ExternalChangeIT {
     }
 
     @Test
+    void repairsDamagedVoterIfEveryOtherWasOnlyOpened() throws Exception {
+        List<String> nodes = table.listVoterIds();
+        String damagedNode = nodes.getLast();
+        damage.runWithoutBackgroundCheck(() -> {
+            damage.truncateIndexes(damagedNode, "items", 4000, 0);
+            List<String> openedNodes = nodes.subList(0, 4);
+            for (String node : openedNodes) {
+                CLUSTER.getProcess(node).stop();
+                ExternalChange.OPEN_ONLY.applyChange(getTablesDirectory(node));
+            }
+            openedNodes.parallelStream().forEach(CLUSTER::startProcess);
+            openedNodes.forEach(this::assertFirstReadComplete);
+            CLUSTER.waitForPrimary(GROUP);
+
+            assertThat(CLUSTER.runCommand("group", "check", GROUP).stdout())
+                    .contains("data differs from the majority: nodes=" + damagedNode)
+                    .doesNotContain("no majority");
+            assertFirstReadComplete(damagedNode);
+        });
+    }
+
+    @Test
     void acceptsNoPassThatPrecededTheChange() throws Exception {
         String node = CLUSTER.listReplicas(GROUP).getFirst();
         Path directory = CLUSTER.getConfig().getNode(node).dataDirectory();
@@ -113,7 +135,7 @@ class ExternalChangeIT {
                         .start()
                         .waitFor())
                 .isZero();
-        ExternalChange.OPEN_ONLY.applyChange(getTablesDirectory(node));
+        ExternalChange.DELETE_ABSENT_KEY.applyChange(getTablesDirectory(node));
         CLUSTER.startProcess(node);
         assertFirstReadComplete(node);
 
@@ -131,7 +153,7 @@ class ExternalChangeIT {
         List<String> nodes = table.listVoterIds();
         nodes.forEach(node -> CLUSTER.getProcess(node).stop());
         ExternalChange.DROP_COLUMN_FAMILY.applyChange(getTablesDirectory(nodes.get(0)));
-        ExternalChange.OPEN_ONLY.applyChange(getTablesDirectory(nodes.get(1)));
+        ExternalChange.DELETE_ABSENT_KEY.applyChange(getTablesDirectory(nodes.get(1)));
         ExternalChange.DELETE_ROWS_AND_COMPACT.applyChange(getTablesDirectory(nodes.get(2)));
 
         nodes.subList(0, 3).parallelStream().forEach(CLUSTER::startProcess);
@@ -163,7 +185,7 @@ class ExternalChangeIT {
         List<String> nodes = table.listVoterIds();
         nodes.forEach(node -> CLUSTER.getProcess(node).stop());
         for (String node : nodes) {
-            ExternalChange.OPEN_ONLY.applyChange(getTablesDirectory(node));
+            ExternalChange.DELETE_ABSENT_KEY.applyChange(getTablesDirectory(node));
         }
 
         nodes.parallelStream().forEach(CLUSTER::startProcess);

@@ -26,6 +26,17 @@ class OpenFindingsTest {
     }
 
     @Test
+    void keepsProtectionOfAbsentNodeAfterLaterFindingAndScanWithoutIt() {
+        OpenFindings open = new OpenFindings(List.of())
+                .addFinding(new Finding(Finding.Kind.NO_MAJORITY, List.of("n1", "n2", "n3"), 7, 3, "d.t", "i", 50))
+                .addFinding(new Finding(Finding.Kind.NO_MAJORITY, List.of("n1", "n2"), 7, 3, "d.t", "i", 60))
+                .removeResolved(new ScanPosition(7, "", 70, Set.of("n3")));
+
+        assertThat(open.isProtected("n3")).isTrue();
+        assertThat(open.hasNoMajority(7)).isTrue();
+    }
+
+    @Test
     void protectsAnotherNodeAtTheLimit() {
         OpenFindings open = new OpenFindings(List.of());
         for (int keyspaceId = 0; keyspaceId < 500; keyspaceId++) {

@@ -5,12 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.quorate.cluster.admin.check.Finding;
 import io.quorate.store.check.EntryDigest;
 import io.quorate.store.check.RangeDigest;
-import io.quorate.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -41,17 +39,6 @@ class RangeVerdictTest {
             }
         }
         return digests;
-    }
-
-    /** Only {@code DIFFERS} quarantines a node with a wrong value. */
-    @Test
-    void reportsDamagedVoterIfEveryOtherWasOpened() {
-        RangeVerdict verdict = RangeVerdict.compareDigests(
-                createDigests("ab ab ab ab aB"), VOTERS, Set.of("n1", "n2", "n3", "n4"), null, Set.of(), true);
-
-        ExpectedFailure.assertStillFails(
-                "bug-snapshot-settles-no-majority",
-                () -> assertThat(verdict.inconsistentNodes()).containsEntry(Finding.Kind.DIFFERS, List.of("n5")));
     }
 
     @ParameterizedTest
@@ -85,11 +72,10 @@ class RangeVerdictTest {
             """)
     void overrulesNoDisputedNode(String contents, Finding.Kind kind, long keyspaceId, String expected) {
         OpenFindings findings =
-                new OpenFindings(List.of(new Finding(kind, List.of("n1", "n4", "n5"), 1, 1, "d.t", "PRIMARY", 1)));
+                new OpenFindings(List.of(new Finding(kind, List.of("n1", "n2"), 1, 1, "d.t", "PRIMARY", 1)));
 
         RangeVerdict verdict = compareNodes(contents, null, true)
-                .requireConfirmation(
-                        node -> findings.hasNoMajority(keyspaceId, node), createDigests(contents), Set.of());
+                .requireConfirmation(_ -> findings.hasNoMajority(keyspaceId), createDigests(contents), Set.of());
 
         assertThat(verdict.inconsistentNodes()).hasToString(expected);
     }

@@ -4,7 +4,6 @@ import io.quorate.cluster.admin.Empty;
 import io.quorate.cluster.admin.Endpoint;
 import java.util.List;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /** The primary's endpoints for a consistency check. The caller holds the position, so a pass survives failovers. */
 public final class CheckApi {
@@ -44,10 +43,7 @@ public final class CheckApi {
      * @param keyspaceSkipped whether a requested keyspace no longer exists
      */
     public record StepResult(
-            long logIndex,
-            List<ScanPosition> remaining,
-            List<RangeResult> ranges,
-            boolean keyspaceSkipped) {}
+            long logIndex, List<ScanPosition> remaining, List<RangeResult> ranges, boolean keyspaceSkipped) {}
 
     /**
      * The comparison of one key range.
