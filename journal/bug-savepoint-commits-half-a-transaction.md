@@ -22,3 +22,24 @@ or another statement of the transaction.
 
 **Tests.** `NestedTransactionAbortTest`, whose `refusesRemainder` cases failed without the fix, and `RelaySessionTest.keepsLostTransactionPendingAfterFailedSavepoint`.
 The latter replaces a case that required the second `SAVEPOINT` to succeed; no second model has reviewed that.
+
+## A handler that reads a table
+
+The first fix took any statement with a table for the client's retry, and forgot the abort. A handler of the nested block that read a table before its `ROLLBACK TO`
+therefore still committed the credit alone, in 4 of 4 runs. So did one that wrote, set another savepoint or locked a table.
+
+| Option | Result |
+|---|---|
+| Close the connection | Right, but a router's client would lose its session for an error that it can handle |
+| Refuse only after a write before the savepoint | A locking read before it is lost in the same way |
+| Refuse until the client ends the transaction | Chosen |
+
+A transaction is nested if it has a savepoint after a table access, or if the client names a savepoint after the loss. Its loss stays pending until `ROLLBACK`, `COMMIT`,
+`BEGIN`, `SET autocommit` or a reset. A failing one of these ends it too, because a pool does not repeat `SET autocommit = 1` and would keep a connection that refuses everything.
+The flag travels in the statement state, so a new primary knows it. A node of 0.2.0 does not send it, and its sessions have only the first fix.
+
+**Cost.** A retry of a nested transaction that sends none of those statements gets 1213 until it does.
+
+**Tests.** The 26 cases of `NestedTransactionAbortTest.refusesRemainderAfter*` that have a handler failed before. Three tests required the former behavior:
+`acceptsPlainRetry` accepted a write or `SAVEPOINT` as a retry, and both are now handlers that must fail. `CutOverTest.rollsBackATransactionThatStallsTheNumbering` and
+`RelaySessionTest.keepsLostTransactionPendingAfterFailedSavepoint` now expect one more refusal and end the transaction before their last assertions.

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import org.jspecify.annotations.Nullable;
 
 /** An error that is reported to the client with a MySQL error code. It carries no stack trace. */
-public final class SqlException extends RuntimeException {
+public class SqlException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
     private final ErrorCode code;

@@ -61,6 +61,10 @@ class CutOverTest extends EngineTestBase {
         second.executeAll("BEGIN", "UPDATE t SET n = n + 1 WHERE id = 1");
         first.executeAll("ROLLBACK TO s");
         assertThat(first.execute(nextStatement)).isEqualTo("error 1213");
+        if (!nextStatement.equals("COMMIT")) {
+            // The transaction had a nested block, so every statement fails until the client ends it.
+            assertThat(first.execute("COMMIT")).isEqualTo("error 1213");
+        }
         assertThat(first.execute("SELECT * FROM t WHERE id = 1 FOR UPDATE NOWAIT"))
                 .isEqualTo("error 3572");
         second.executeAll("COMMIT");

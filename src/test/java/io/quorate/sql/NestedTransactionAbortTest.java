@@ -2,7 +2,10 @@ package io.quorate.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -59,14 +62,90 @@ class NestedTransactionAbortTest extends EngineTestBase {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"ROLLBACK", "BEGIN", "SAVEPOINT other", DEBIT})
-    void acceptsPlainRetry(String firstStatement) {
+    @ValueSource(strings = {"ROLLBACK", "BEGIN"})
+    void acceptsRetryThatEndsTransaction(String firstStatement) {
         abortNestedBlock();
 
         first.executeAll(firstStatement);
 
         assertThat(first.execute("ROLLBACK TO s")).isEqualTo("error 1305");
         first.executeAll(CREDIT, "COMMIT");
+    }
+
+    @ParameterizedTest
+    @MethodSource("listHandlers")
+    void refusesRemainderAfterHandler(String begin, int failoverCount, String handlerStatement) {
+        engine.raiseGroupVersion();
+        first.executeAll(begin, DEBIT, "SAVEPOINT s");
+        if (failoverCount == 0) {
+            cutOver(EngineTestBase::addColumn);
+        } else {
+            moveSession();
+        }
+        assertThat(first.execute(CREDIT)).isEqualTo("error 1213");
+
+        assertThat(first.execute(handlerStatement)).isEqualTo("error 1213");
+        if (failoverCount == 2) {
+            first.executeAll("SELECT 1");
+            moveSession();
+        }
+
+        assertThat(first.execute(CREDIT)).isEqualTo("error 1213");
+        assertThat(first.execute("ROLLBACK TO s")).isIn("error 1305", "error 1213");
+        assertThat(first.execute(CREDIT)).isEqualTo("error 1213");
+        assertThat(first.execute(CREDIT)).isEqualTo("error 1213");
+        assertThat(first.execute("COMMIT")).isEqualTo("error 1213");
+        assertThat(second.execute("SELECT n FROM t ORDER BY id")).isEqualTo("0; 0");
+        first.executeAll(DEBIT, CREDIT, "COMMIT");
+    }
+
+    static Stream<Arguments> listHandlers() {
+        return Stream.of("BEGIN", "SET autocommit = 0")
+                .flatMap(begin -> Stream.of(0, 1, 2)
+                        .flatMap(failoverCount -> Stream.of(
+                                        "SELECT n FROM t", CREDIT, "SAVEPOINT other", "LOCK TABLES t READ")
+                                .map(handler -> Arguments.of(begin, failoverCount, handler))));
+    }
+
+    @Test
+    void refusesRemainderAfterHandlerOfFailedSavepoint() {
+        engine.raiseGroupVersion();
+        first.executeAll("BEGIN", DEBIT);
+        moveSession();
+        assertThat(first.execute("SAVEPOINT s")).isEqualTo("error 1213");
+
+        assertThat(first.execute("SELECT n FROM t")).isEqualTo("error 1213");
+        assertThat(first.execute(CREDIT)).isEqualTo("error 1213");
+    }
+
+    @Test
+    void refusesRemainderAfterSavepointThatMeetsCutOver() {
+        first.executeAll("BEGIN", DEBIT);
+        cutOver(EngineTestBase::addColumn);
+        first.execute("SAVEPOINT s");
+
+        assertThat(first.execute("SELECT n FROM t")).isEqualTo("error 1213");
+        assertThat(first.execute(CREDIT)).isEqualTo("error 1213");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"SAVEPOINT s, COMMIT", "SAVEPOINT s;RELEASE SAVEPOINT s, " + CREDIT, "SELECT 1, " + CREDIT})
+    void acceptsPlainRetryAfterErrorOutsideNestedBlock(String statements, String failingStatement) {
+        engine.raiseGroupVersion();
+        for (boolean isFailover : new boolean[] {false, true}) {
+            first.executeAll("SET autocommit = 0", DEBIT);
+            first.executeAll(statements.split(";", -1));
+            if (isFailover) {
+                moveSession();
+            } else {
+                cutOver(EngineTestBase::addColumn);
+            }
+            assertThat(first.execute(failingStatement)).isEqualTo("error 1213");
+
+            first.executeAll(DEBIT, CREDIT, "COMMIT");
+        }
+
+        assertThat(second.execute("SELECT n FROM t ORDER BY id")).isEqualTo("-2; 2");
     }
 
     @Test
@@ -115,7 +194,8 @@ class NestedTransactionAbortTest extends EngineTestBase {
     private void moveSession() {
         byte[] state = first.callSession(Session::exportState);
         byte[] statementState = first.callSession(Session::exportStatementState);
-        boolean wasInTransaction = first.callSession(Session::hasTransactionState);
+        boolean wasInTransaction =
+                first.callSession(session -> session.hasLostTransaction() || session.hasTransactionState());
         first.updateSession(Session::close);
         first = engine.openSession();
         first.updateSession(session -> {

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * errors of such statements. The loss therefore stays pending until a statement that depends on the transaction has failed.
  * A statement that restores the session's state succeeds, because drivers and pools do not repeat it.
  *
- * <p>A client that answers error 1213 with ROLLBACK TO SAVEPOINT may ignore the failure of that statement, and continue
- * the outer transaction. The loss is then pending again.
+ * <p>A client may take an error in a nested block for a failure of that block alone, ignore the failure of its ROLLBACK
+ * TO SAVEPOINT, and continue the outer transaction. The loss then stays pending until the client ends the transaction.
  */
 final class LostTransaction {
     private static final Set<String> RELEASE_FUNCTIONS = Set.of("RELEASE_ALL_LOCKS", "RELEASE_LOCK");
@@ -27,14 +27,37 @@ final class LostTransaction {
     /** Whether a statement that continued the transaction got error 1213, and no transaction has begun or ended since. */
     private boolean aborted;
 
+    /** Whether the transaction had a savepoint after a table access, or the client has since named a savepoint. */
+    private boolean nested;
+
     boolean isPending() {
         return pending;
     }
 
     void setPending(boolean isPending) {
         pending = isPending;
-        reported = false;
-        aborted &= !isPending;
+        nested &= isPending;
+        // The abort of a nested block that another node has reported stays reported.
+        reported = nested && aborted;
+        aborted &= !isPending || nested;
+    }
+
+    boolean isNested() {
+        return nested;
+    }
+
+    void setNested(boolean isNested) {
+        nested = isNested;
+    }
+
+    /** Records that the error of {@code statement} has rolled back a transaction with a nested block. */
+    void abortNestedBlock(Statement statement, TransactionRole role) {
+        if (!endsTransactionExplicitly(statement, role)) {
+            pending = true;
+            reported = true;
+            aborted = true;
+            nested = true;
+        }
     }
 
     void setAborted(boolean isAborted) {
@@ -51,6 +74,7 @@ final class LostTransaction {
         TransactionRole role = TransactionRole.classifyStatement(execution);
         if (!pending) {
             pending = statement instanceof Statement.RollbackToSavepoint;
+            nested = pending;
             reported = true;
             aborted = role == TransactionRole.NONE;
             return null;
@@ -58,21 +82,32 @@ final class LostTransaction {
         String message = aborted
                 ? "The whole transaction was rolled back, including its savepoints; send ROLLBACK and try restarting transaction"
                 : "The transaction was rolled back because the router lost its node; try restarting transaction";
+        boolean endsTransaction = endsTransactionExplicitly(statement, role);
         // A retry can begin with BEGIN, and a pool restores autocommit.
         boolean discardsTransaction = role == TransactionRole.ROLLS_BACK
-                || (aborted
-                        && role == TransactionRole.COMMITS
-                        && (statement instanceof Statement.Begin || statement instanceof Statement.SetVariables));
+                || (aborted && endsTransaction && !(statement instanceof Statement.EndTransaction));
         // Frameworks take a failed SAVEPOINT for a failure of the nested block, and continue the outer transaction.
-        pending = role == TransactionRole.NONE || statement instanceof Statement.Savepoint;
+        nested = !endsTransaction
+                && (nested
+                        || statement instanceof Statement.Savepoint
+                        || statement instanceof Statement.RollbackToSavepoint);
+        pending = role == TransactionRole.NONE || nested;
         if (role != TransactionRole.NONE) {
-            aborted = role == TransactionRole.CONTINUES;
+            aborted = role == TransactionRole.CONTINUES || nested;
         }
         if (discardsTransaction || (role == TransactionRole.NONE && (reported || mayRestoreSession(statement)))) {
             return null;
         }
         reported = true;
         return new SqlException(ErrorCode.DEADLOCK, message);
+    }
+
+    /** DDL and table locks commit too, but a client that sends them need not know that. */
+    private static boolean endsTransactionExplicitly(Statement statement, TransactionRole role) {
+        return role.endsTransaction()
+                && (statement instanceof Statement.EndTransaction
+                        || statement instanceof Statement.Begin
+                        || statement instanceof Statement.SetVariables);
     }
 
     private static boolean mayRestoreSession(Statement statement) {

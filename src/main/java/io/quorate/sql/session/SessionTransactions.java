@@ -45,7 +45,6 @@ final class SessionTransactions {
     private final TransactionManager manager;
     private final TransactionDrain drain;
     private final SessionState state;
-    private final LostTransaction lostTransaction;
     private final BooleanSupplier isReplicaSession;
     private final Runnable writeListener;
     private final Executor eventLoop;
@@ -69,9 +68,7 @@ final class SessionTransactions {
             EngineServices services,
             SessionState state,
             SessionOptions options,
-            LostTransaction lostTransaction,
             BooleanSupplier isReplicaSession) {
-        this.lostTransaction = lostTransaction;
         this.isReplicaSession = isReplicaSession;
         lockOwner = new LockOwner(options.connectionId());
         workers = services.workers;
@@ -279,20 +276,23 @@ final class SessionTransactions {
         if (transaction == null) {
             return;
         }
-        if (!multiStatement
-                || (error != null
-                        && (error.getCode() == ErrorCode.DEADLOCK
-                                || (error.getCode() == ErrorCode.WRITE_REFUSED && transaction.hasLostEpoch())))) {
-            // MySQL rolls back only for a deadlock, after which it lets a client continue with a new transaction.
-            if (error != null
-                    && !Transaction.isDeadlock(error)
-                    && savepoints.stream().anyMatch(savepoint -> !savepoint.precedesFirstTable())) {
-                lostTransaction.setAborted(true);
-            }
+        if (!multiStatement || (error != null && isEndedBy(error))) {
             rollback(lastAttempt);
         } else {
             transaction.endStatement();
         }
+    }
+
+    /** Returns whether {@code error} rolls back the whole transaction, and not only its statement. */
+    boolean isEndedBy(SqlException error) {
+        return transaction != null
+                && (error.getCode() == ErrorCode.DEADLOCK
+                        || (error.getCode() == ErrorCode.WRITE_REFUSED && transaction.hasLostEpoch()));
+    }
+
+    /** Returns whether a rollback to some savepoint would keep a part of the transaction. */
+    boolean hasNestedBlock() {
+        return !savepoints.isEmpty() && !savepoints.getLast().precedesFirstTable();
     }
 
     void addSavepoint(String name) {

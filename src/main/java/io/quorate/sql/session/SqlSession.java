@@ -72,7 +72,7 @@ final class SqlSession implements Session {
         this.state = new SessionState(services.memoryPool);
         diagnosticsMemory = new MemoryAccount(
                 services.memoryPool, Long.MAX_VALUE, ErrorCode.OUT_OF_RESOURCES, "Cannot keep the warnings");
-        this.transactions = new SessionTransactions(services, state, options, lostTransaction, this::isReplicaSession);
+        this.transactions = new SessionTransactions(services, state, options, this::isReplicaSession);
     }
 
     @Override

@@ -13,6 +13,7 @@ import io.quorate.sql.runtime.StatementMemory;
 import io.quorate.sql.runtime.Suspension;
 import io.quorate.sql.syntax.Node;
 import io.quorate.sql.syntax.Statement;
+import io.quorate.sql.transaction.DeadlockException;
 import io.quorate.store.GroupVersion;
 import io.quorate.store.StoreException;
 import java.util.concurrent.CompletableFuture;
@@ -221,6 +222,14 @@ final class StatementRunner {
 
     private void endAttempt(@Nullable SqlException error, boolean lastAttempt) {
         memory.endAttempt();
+        // MySQL rolls back only for a deadlock, after which it lets a client continue with a new transaction.
+        if (error != null
+                && !(error instanceof DeadlockException)
+                && execution != null
+                && session.transactions.hasNestedBlock()
+                && session.transactions.isEndedBy(error)) {
+            session.lostTransaction.abortNestedBlock(execution.getStatement(), findRole());
+        }
         session.transactions.endAttempt(error, lastAttempt);
     }
 

@@ -30,6 +30,7 @@ final class StatementStateCodec {
         writer.writeVarLong(session.previousRowCount + 1);
         writer.writeVarLong(session.previousFoundRows);
         session.diagnostics.createExcerpt().write(writer);
+        writer.writeBoolean(session.lostTransaction.isNested() || session.transactions.hasNestedBlock());
         return writer.toByteArray();
     }
 
@@ -47,5 +48,7 @@ final class StatementStateCodec {
         session.previousRowCount = reader.readVarLong() - 1;
         session.previousFoundRows = reader.readVarLong();
         session.setDiagnostics(Diagnostics.read(reader));
+        // The state of a node of release 0.2.0 ends before this field.
+        session.lostTransaction.setNested(reader.hasRemaining() && reader.readBoolean());
     }
 }

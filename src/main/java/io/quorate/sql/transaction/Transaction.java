@@ -147,11 +147,6 @@ public final class Transaction {
         }
     }
 
-    /** Returns whether {@code error} reports a cycle of lock waits, and not another cause of error 1213. */
-    public static boolean isDeadlock(SqlException error) {
-        return error.getMessage().equals(WaitForGraph.DEADLOCK_MESSAGE);
-    }
-
     public boolean hasLostEpoch() {
         return epoch != CommitService.NO_EPOCH && epoch != manager.commitService.getWritableEpoch();
     }

@@ -17,7 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The waits of all sessions for row, range and table locks, with deadlock detection. Thread-safe. */
 final class WaitForGraph {
-    static final String DEADLOCK_MESSAGE = "Deadlock found when trying to get lock; try restarting transaction";
 
     private static final int MAX_DESCRIBED_BLOCKER_COUNT = 8;
 
@@ -89,7 +88,7 @@ final class WaitForGraph {
 
     private synchronized void addWait(Wait wait) {
         if (closesCycle(wait)) {
-            throw new SqlException(ErrorCode.DEADLOCK, DEADLOCK_MESSAGE);
+            throw new DeadlockException();
         }
         waits.put(wait.waiter(), wait);
     }

@@ -403,6 +403,8 @@ class RelaySessionTest {
         }
 
         assertCounterEquals(0);
+        assertThat(findErrorCode(connection, "UPDATE t SET n = n + 1")).isEqualTo(ErrorCode.DEADLOCK);
+        assertThat(findErrorCode(connection, "ROLLBACK")).isNull();
         assertThat(findErrorCode(connection, "SAVEPOINT s")).isNull();
     }
 
