@@ -20,6 +20,10 @@ One agreed only before: MySQL assigns `@v` in `n = 3 AND (@v := n) AND @unset`.
 
 **Failed attempt.** Running `@v := @other` once, like an assignment of a literal, left 219 differences, but changed the final `@v` of 7 more statements that had agreed.
 
-**Open.** The remaining differences that were examined come from MySQL's order of operands. It moves equalities, and runs `@v := @other` before the scan, which changes the rows of a predicate that also reads `@v`.
+**Refusal.** The remaining differences come from MySQL's order of operands, and `DELETE ... WHERE RELEASE_LOCK('h')` deleted every row where MySQL deletes none. `SideEffectRules` now gives error 1235 for `:=`,
+`GET_LOCK`, `RELEASE_LOCK` and `RELEASE_ALL_LOCKS` in any condition of a write, subqueries included. `IS_FREE_LOCK` and `IS_USED_LOCK` change nothing, and stay.
+In a query it refuses only a side effect of a column that precedes a test of a column.
 
-Tests: `EmptyScanTest`, in which `evaluatesEqualityBeforeAssignment` is the expected failure. `skipsAssignmentOfColumnBeforeFalseVariable` failed before the last change.
+Refusing a counter such as `(@n := @n + 1) AND x = 0` too was tried and dropped: it counts the rows that a plan examines, in MySQL as well, so it has no single right answer.
+
+Tests: `EmptyScanTest`, and `PredicateSideEffectTest`, whose refusals failed before and replace the expected failure in `EmptyScanTest`.

@@ -122,16 +122,6 @@ class EmptyScanTest extends EngineTestBase {
     }
 
     @Test
-    void evaluatesEqualityBeforeAssignment() {
-        first.executeAll("CREATE TABLE u (id INT PRIMARY KEY, n INT)", "INSERT INTO u VALUES (1, 1), (2, 2)");
-        first.executeAll("SELECT COUNT(*) FROM u WHERE (@v := n) AND n = 1");
-        String value = first.execute("SELECT @v");
-
-        ExpectedFailure.assertStillFails(
-                "bug-false-constant-skips-side-effects", () -> assertThat(value).isEqualTo("1"));
-    }
-
-    @Test
     void readsAssignedVariableOfAnyCaseForEachRow() {
         first.executeAll("SET @count = 0, @step = 1");
 

@@ -28,6 +28,7 @@ public final class StatementParser {
         Statement statement =
                 cursor.isAtEnd() ? new Statement.Do(List.of()) : new StatementParser(cursor).readStatement();
         cursor.expectEnd();
+        SideEffectRules.checkStatement(statement);
         return new ParsedStatement(
                 statement, cursor.getPosition(), cursor.getParameterCount(), cursor.listAssignedVariables());
     }
