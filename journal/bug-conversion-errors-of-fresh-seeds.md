@@ -10,11 +10,12 @@
 
 Expressions from before group version 3 keep their results.
 
-`INSERT ... SELECT` also stores `MIN` and `MAX` as text. Under `DISTINCT` or `GROUP BY`, or from the target table, MySQL can copy such values from a temporary table instead, and Quorate assumes that it does.
+`INSERT ... SELECT` also stores `MIN` and `MAX` as text, unless MySQL copies them from a temporary table. Guessing that table was wrong for 15 of 273 statements, and also for
+`ORDER BY RAND()`, a query of the target table and a subquery with a table or an aggregate. A computed date or time of such a query now gets error 1235 in a numeric column. A plain column has one answer, and stays.
 
-**Open.** A model that tested the fix compared 273 statements with MySQL, and 15 that Quorate accepts differ. MySQL stores a grouped `DATE(dt)` as 20240131000000.
-It refuses `MAX(d)` grouped by the primary key, and a subquery of a derived `DATE` literal, with 1265. The first two appear to depend on whether its plan has a temporary table. No fix was tried;
-`insertsGroupedDateIntoInteger` is the expected failure.
+`IF(c, 0x31, 0x32) + 0` was 1 for MySQL's 49, with or without a subquery, as were `CASE`, `NULLIF` and `ELT`. They now get 1235 as numbers; `COALESCE` and `IFNULL` agreed already. A stored expression of this
+form keeps its results, because its table must stay writable. A subquery without a table also hid the existing refusal of `IF(c, date, 'a') + 0`, and gave 2024 for 20240131.
+In `ConversionErrorTest`, the refusals failed before, and the grouped `MAX(d)` that succeeded by the guess is now one of them.
 
 **Cost.** A program that copied a `DATE` column to an integer column must add 0, as in MySQL.
 

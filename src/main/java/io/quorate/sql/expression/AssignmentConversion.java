@@ -3,6 +3,7 @@ package io.quorate.sql.expression;
 import io.quorate.schema.CharacterSet;
 import io.quorate.schema.Collation;
 import io.quorate.schema.ColumnType;
+import io.quorate.schema.SqlException;
 import io.quorate.schema.TypeKind;
 
 /** The conversions of an assigned value that depend on the type of its expression, which the value does not carry. */
@@ -23,10 +24,13 @@ public final class AssignmentConversion {
         if (!convertsTemporalToNumber(output, target)) {
             return convertSource(source, target);
         }
+        if ((mayUseTemporaryTable && !output.isTableColumn())
+                || output.evaluator() instanceof Evaluator.TemporalQueryResult) {
+            throw createPlanDependenceError();
+        }
         boolean isAggregate = output.isColumn() && !output.isTableColumn();
         if (isAggregate || isSelected(output)) {
-            return convertSource(
-                    mayUseTemporaryTable ? source : source.mapEvaluator(Evaluator.SelectedAlternative::new), target);
+            return convertSource(source.mapEvaluator(Evaluator.SelectedAlternative::new), target);
         }
         return copiesColumn(output) ? convertSource(source, target) : source;
     }
@@ -55,7 +59,16 @@ public final class AssignmentConversion {
         if (selectsColumn) {
             return scalar.mapEvaluator(Evaluator.ColumnCopy::new);
         }
+        if (item.evaluator() instanceof Evaluator.TemporalQueryResult || (item.isColumn() && !item.isTableColumn())) {
+            return scalar.mapEvaluator(Evaluator.TemporalQueryResult::new);
+        }
         return isSelected(item) ? scalar.mapEvaluator(Evaluator.SelectedAlternative::new) : scalar;
+    }
+
+    /** MySQL stores 20240131 or 20240131000000 for one date, or refuses it, depending on its plan. */
+    private static SqlException createPlanDependenceError() {
+        return SqlException.unsupported(
+                "storing a date or time from a grouped, sorted or nested query, or one of the target table, in a numeric column; add 0 to make it a number");
     }
 
     private static boolean copiesColumn(Expression source) {
@@ -75,6 +88,9 @@ public final class AssignmentConversion {
 
     /** MySQL copies a DATE column to an integer as a DATETIME, and stores a selected date or time as its text. */
     private static Expression convertTemporalForNumericColumn(Expression source, ColumnType target) {
+        if (source.evaluator() instanceof Evaluator.TemporalQueryResult) {
+            throw createPlanDependenceError();
+        }
         boolean isSelected = isSelected(source);
         boolean copiesDate = copiesColumn(source)
                 && source.getKind() == TypeKind.DATE

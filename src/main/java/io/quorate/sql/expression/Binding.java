@@ -35,6 +35,7 @@ public final class Binding {
 
     private final EvaluationContext context;
     private final boolean usesVersion2Types;
+    private final boolean isAccepted;
     private final List<TypeGuard> guards = new ArrayList<>();
     private final List<Consumer<EvaluationContext>> literalChecks = new ArrayList<>();
 
@@ -45,13 +46,23 @@ public final class Binding {
     private boolean guardsParameterCollation;
 
     public Binding(EvaluationContext context, boolean usesVersion2Types) {
+        this(context, usesVersion2Types, false);
+    }
+
+    public Binding(EvaluationContext context, boolean usesVersion2Types, boolean isAccepted) {
         this.context = context;
+        this.isAccepted = isAccepted;
         this.usesVersion2Types = usesVersion2Types;
     }
 
     /** Returns whether functions have the result types of group version 2, in which that of YEAR is signed. */
     public boolean usesVersion2Types() {
         return usesVersion2Types;
+    }
+
+    /** Returns whether the expression is part of a table's definition, so that no newer refusal may apply to it. */
+    public boolean isAccepted() {
+        return isAccepted;
     }
 
     public Collation getConnectionCollation() {

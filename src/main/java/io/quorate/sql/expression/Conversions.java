@@ -56,6 +56,10 @@ public final class Conversions {
         if (operand.evaluator() instanceof Evaluator.Converted) {
             throw SqlException.unsupported("using as a number a value that was implicitly converted to " + type.kind());
         }
+        if (operand.evaluator() instanceof Evaluator.SelectedHexadecimal) {
+            throw SqlException.unsupported(
+                    "using as a number a hexadecimal or bit literal that a function selects; add 0 to make it a number");
+        }
         if (operand.coercibility() == Coercibility.HEXADECIMAL) {
             return operand.mapValue(
                     ColumnType.BIGINT_UNSIGNED,
@@ -502,7 +506,13 @@ public final class Conversions {
     private static boolean isNumericString(Expression operand) {
         return operand.getKind().isString()
                 && operand.coercibility() != Coercibility.HEXADECIMAL
-                && !(operand.evaluator() instanceof Evaluator.Converted);
+                && !hasOtherNumericValue(operand);
+    }
+
+    /** Returns whether MySQL would take the number of the string {@code operand} from something other than its text. */
+    public static boolean hasOtherNumericValue(Expression operand) {
+        return operand.evaluator() instanceof Evaluator.Converted
+                || operand.evaluator() instanceof Evaluator.SelectedHexadecimal;
     }
 
     /** MySQL reads the numeric prefix of a TEXT or BLOB column without a warning. */

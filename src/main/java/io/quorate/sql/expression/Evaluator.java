@@ -70,6 +70,12 @@ public interface Evaluator {
     /** Returns the values of a temporal column, as {@code (SELECT column)} does. */
     record ColumnCopy(@Override Evaluator delegate) implements Delegating {}
 
+    /** Returns the temporal result of a subquery that has a table or an aggregate. */
+    record TemporalQueryResult(@Override Evaluator delegate) implements Delegating {}
+
+    /** Selects among strings, of which one is a hexadecimal or bit literal and so has another value as a number. */
+    record SelectedHexadecimal(@Override Evaluator delegate) implements Delegating {}
+
     /** Computes a string from literals alone, which MySQL converts to another character set before it reads a row. */
     record ConstantString(@Override Evaluator delegate, Object value) implements Delegating {}
 

@@ -4,6 +4,7 @@ import io.quorate.schema.Collation;
 import io.quorate.schema.ColumnType;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.TypeKind;
+import io.quorate.sql.expression.Coercibility;
 import io.quorate.sql.expression.Comparison;
 import io.quorate.sql.expression.Conversions;
 import io.quorate.sql.expression.EvaluationContext;
@@ -117,7 +118,7 @@ final class ConditionalFunctions {
                                 results.stream().map(conversion).toList()));
             default -> markMixedAlternatives(results, type, selection, selectFrom);
         };
-        return call.createResult(type, evaluator)
+        return call.createResult(type, markHexadecimal(call, results, evaluator))
                 .withCoercibility(Expression.deriveFrom(
                                 results, type, converted.getFirst().evaluator())
                         .coercibility())
@@ -180,6 +181,15 @@ final class ConditionalFunctions {
                         type.kind().isString() && alternatives.stream().anyMatch(Conversions::isTemporalLiteral));
     }
 
+    private static Evaluator markHexadecimal(FunctionCall call, List<Expression> alternatives, Evaluator selection) {
+        boolean hasHexadecimal = alternatives.stream()
+                .anyMatch(alternative -> alternative.coercibility() == Coercibility.HEXADECIMAL
+                        || alternative.evaluator() instanceof Evaluator.SelectedHexadecimal);
+        return hasHexadecimal && !call.binding().isAccepted() && !(selection instanceof Evaluator.Delegating)
+                ? new Evaluator.SelectedHexadecimal(selection)
+                : selection;
+    }
+
     private static Evaluator markTemporalAlternative(ColumnType type, Evaluator evaluator) {
         return type.kind().isTemporal() ? new Evaluator.SelectedAlternative(evaluator) : evaluator;
     }
@@ -202,7 +212,9 @@ final class ConditionalFunctions {
                         ? strings.get(number.intValue() - 1).evaluate(row, context)
                         : null;
         return Expression.deriveFrom(
-                Stream.concat(Stream.of(position), alternatives.stream()).toList(), type, selection);
+                Stream.concat(Stream.of(position), alternatives.stream()).toList(),
+                type,
+                markHexadecimal(call, alternatives, selection));
     }
 
     private static Expression bindNullIf(FunctionCall call) {
@@ -241,7 +253,7 @@ final class ConditionalFunctions {
         }
         return operand.getKind().isTemporal()
                 ? Conversions.toStringOf(result, call.getConnectionCollation()).mapEvaluator(Evaluator.Converted::new)
-                : result;
+                : result.mapEvaluator(evaluator -> markHexadecimal(call, List.of(operand), evaluator));
     }
 
     /** Refuses the operands for which MySQL returns {@code operand} as it has converted it for the comparison. */

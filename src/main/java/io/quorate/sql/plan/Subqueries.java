@@ -50,24 +50,31 @@ final class Subqueries {
         if (isHexadecimal) {
             column = column.withCoercibility(Coercibility.HEXADECIMAL);
         }
+        Expression item = plan.outputs().getFirst();
+        boolean hasOtherNumericValue =
+                query.from() == null && item.getKind().isString() && Conversions.hasOtherNumericValue(item);
+        if (hasOtherNumericValue) {
+            column = column.mapEvaluator(Evaluator.Converted::new);
+        }
         if (!(node instanceof Node.InSubquery in)) {
             Expression scalar = createExpression(column.type(), constant, plan.rows(), 2, Subqueries::getOnlyValue);
+            if (hasOtherNumericValue) {
+                return scalar.mapEvaluator(Evaluator.Converted::new);
+            }
             if (isHexadecimal) {
                 return scalar.withCoercibility(Coercibility.HEXADECIMAL);
             }
-            if (column.getKind().isTemporal() && query.from() == null) {
-                return AssignmentConversion.markSubquery(
-                        scalar,
-                        plan.outputs().getFirst(),
-                        query.items().getFirst().expression() instanceof Node.ColumnName);
+            if (column.getKind().isTemporal()) {
+                return query.from() != null
+                        ? scalar.mapEvaluator(Evaluator.TemporalQueryResult::new)
+                        : AssignmentConversion.markSubquery(
+                                scalar, item, query.items().getFirst().expression() instanceof Node.ColumnName);
             }
             // MySQL replaces a query without a table by its item, so a decimal variable keeps its own scale.
-            boolean hasVariableScale =
-                    query.from() == null && plan.outputs().getFirst().evaluator() instanceof Evaluator.VariableScale;
+            boolean hasVariableScale = query.from() == null && item.evaluator() instanceof Evaluator.VariableScale;
             return hasVariableScale ? scalar.mapEvaluator(value -> new Evaluator.VariableScale(value, value)) : scalar;
         }
         Expression operand = binder.bindNode(in.operand());
-        Expression item = plan.outputs().getFirst();
         // MySQL replaces such a query by its item, to which the rules for a constant then apply.
         boolean isConstantItem = constant && item.constant() && query.from() == null && query.having() == null;
         Expression candidate = isConstantItem && Comparison.isBigintColumn(operand) ? item : column;

@@ -65,10 +65,7 @@ final class SessionTransactions {
     private @Nullable Boolean nextReadOnly;
 
     SessionTransactions(
-            EngineServices services,
-            SessionState state,
-            SessionOptions options,
-            BooleanSupplier isReplicaSession) {
+            EngineServices services, SessionState state, SessionOptions options, BooleanSupplier isReplicaSession) {
         this.isReplicaSession = isReplicaSession;
         lockOwner = new LockOwner(options.connectionId());
         workers = services.workers;

@@ -94,18 +94,23 @@ public final class TableExpressions {
     }
 
     private static Expression bindExpression(StoredExpression expression, TableDefinition table) {
-        return bindSyntax(StatementParser.parseExpression(expression.text()), table, expression.version());
+        return bindSyntax(StatementParser.parseExpression(expression.text()), table, expression.version(), true);
     }
 
-    /** Binds an expression that refers only to columns of {@code table}. */
+    /** Binds a new expression that refers only to columns of {@code table}. */
     static Expression bindSyntax(Node syntax, TableDefinition table, ConversionVersion version) {
+        return bindSyntax(syntax, table, version, false);
+    }
+
+    private static Expression bindSyntax(
+            Node syntax, TableDefinition table, ConversionVersion version, boolean isAccepted) {
         ExpressionBinder.Resolver resolver = (node, _) -> {
             int position = table.findColumnPosition(((Node.ColumnName) node).name());
             Column column = table.columns().get(position);
             return Expression.ofColumn(column.type(), column.nullable(), position);
         };
-        Binding binding =
-                new Binding(BoundedContext.createSingleUse(version), !version.isAtLeast(ConversionVersion.V3));
+        Binding binding = new Binding(
+                BoundedContext.createSingleUse(version), !version.isAtLeast(ConversionVersion.V3), isAccepted);
         return version.callInScope(() -> new ExpressionBinder(binding, Set.of(), resolver).bindNode(syntax));
     }
 

@@ -85,6 +85,7 @@ public record InsertPlan(
         checkValueCount(plan.outputs().size(), positions.length, 0);
         boolean mayUseTemporaryTable = query.distinct()
                 || !query.groupBy().isEmpty()
+                || !query.selection().orderBy().isEmpty()
                 || (query.from() instanceof TableSource.Named source
                         && source.name().equals(table.getDefinition().name()));
         List<Expression> values = IntStream.range(0, positions.length)
