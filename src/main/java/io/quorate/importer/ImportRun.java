@@ -8,7 +8,6 @@ import io.quorate.importer.source.SourceConnection;
 import io.quorate.importer.source.SourceConnector;
 import io.quorate.importer.source.SourceInspector;
 import io.quorate.importer.source.SourceTable;
-import io.quorate.store.GroupVersion;
 import io.quorate.store.Store;
 import java.time.Duration;
 import java.util.List;
@@ -121,11 +120,9 @@ final class ImportRun {
 
     /** A completion reads the applied state, so a restarted verification must be applied before this run is active. */
     private void recordServer() {
-        if (store.getGroupVersion().isAtLeast(GroupVersion.V3)) {
-            writer.updateProgress(
-                    progress -> progress.withServer(context.connector().getServerUuid()));
-            writer.waitUntilApplied();
-        }
+        writer.updateProgress(
+                progress -> progress.withServer(context.connector().getServerUuid()));
+        writer.waitUntilApplied();
     }
 
     /** Starts timing the current state, and returns whether that is {@code state}. */

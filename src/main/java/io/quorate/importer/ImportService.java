@@ -21,7 +21,6 @@ import io.quorate.schema.TableDefinition;
 import io.quorate.sql.CommitService;
 import io.quorate.sql.InternalDatabase;
 import io.quorate.sql.stored.ExpressionVersions;
-import io.quorate.store.GroupVersion;
 import io.quorate.store.catalog.Catalog;
 import io.quorate.store.catalog.CatalogChange;
 import io.quorate.store.payload.CatalogEntry;
@@ -84,7 +83,7 @@ public final class ImportService implements AutoCloseable {
     }
 
     private void createImport(long epoch, ImportApi.StartRequest request) {
-        host.store().getGroupVersion().requireAtLeast(GroupVersion.V2, "An import");
+
         try {
             Names.validateName(request.id());
         } catch (IllegalArgumentException e) {
