@@ -70,10 +70,11 @@ final class ImportRun {
         isConnected = true;
         scope.startLoop("commit", COMMIT_INTERVAL, () -> writer.runAtomically(writer::submitEntry));
         keylessTables.copyTables();
-        ChangeApplier applier = new ChangeApplier(context, store, lag);
-        scope.startLoop("apply", ChangeApplier.INTERVAL, applier::applyTransactions);
         SourceConnection lagConnection = openConnection();
         UnloggedGtidMonitor unloggedGtids = new UnloggedGtidMonitor(lagConnection, writer.getPosition());
+        ChangeApplier applier = new ChangeApplier(context, store, lag);
+        scope.startLoop("apply", ChangeApplier.INTERVAL, applier::applyTransactions);
+
         scope.startLoop("lag", LagMonitor.INTERVAL, () -> {
             lag.measureLag(lagConnection, writer.getPosition());
             unloggedGtids.checkSource(applier.isIdle());

@@ -24,12 +24,17 @@ import io.quorate.testing.ClusterFixture;
 import io.quorate.testing.CommandResult;
 import io.quorate.testing.MysqlServer;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -441,6 +446,47 @@ class ImportFailureIT {
         }
     }
 
+    /** A GTID that is damaged into an applied one is never sent, so only its absence shows. */
+    @ParameterizedTest
+    @CsvSource({"TABLE_MAP, OFF, fails its checksum", "PAYLOAD, ON, fails its checksum", "GTID, OFF, lacks executed"})
+    void stopsAtDamagedBinaryLog(String eventType, String compression, String expectedCause) throws Exception {
+        startAndFollow();
+        runWhileDisconnected(() -> {
+            try (Connection source = SOURCE.openConnection()) {
+                executeSql(
+                        source,
+                        "FLUSH LOCAL BINARY LOGS",
+                        "SET binlog_transaction_compression = " + compression,
+                        "INSERT INTO app.items (id, data) VALUES (4, REPEAT('x', 1000))");
+                String fileName = queryColumn(source, "SHOW BINARY LOGS").getLast();
+                executeSql(source, "FLUSH LOCAL BINARY LOGS", "INSERT INTO app.items (id) VALUES (5)");
+                damageEvent(source, fileName, eventType);
+            }
+        });
+
+        assertThat(app.waitForError()).contains("binary log of the source is damaged", expectedCause);
+    }
+
+    /** Sets the transaction number of a GTID event to 1, or changes a byte of another event. */
+    private static void damageEvent(Connection source, String fileName, String eventType)
+            throws SQLException, IOException {
+        Path file = Path.of(queryString(source, "SELECT @@datadir"), fileName);
+        ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(file)).order(ByteOrder.LITTLE_ENDIAN);
+        try (Statement statement = source.createStatement();
+                ResultSet events = statement.executeQuery("SHOW BINLOG EVENTS IN '" + fileName + "'")) {
+            do {
+                assertThat(events.next()).isTrue();
+            } while (!events.getString("Event_type").toUpperCase(Locale.ROOT).endsWith(eventType));
+            int bodyOffset = events.getInt("Pos") + 19;
+            if (eventType.equals("GTID")) {
+                content.putLong(bodyOffset + 17, 1);
+            } else {
+                content.put(bodyOffset + 9, (byte) (content.get(bodyOffset + 9) ^ 1));
+            }
+        }
+        Files.write(file, content.array());
+    }
+
     @Test
     void followsFailoverOfSource() throws Exception {
         try (Connection source = SOURCE.openConnection()) {
@@ -697,8 +743,16 @@ class ImportFailureIT {
         assertThat(app.waitForError()).contains("lacks transactions that are already imported");
     }
 
+    private static void executeWhileDisconnected(String... statements) throws Exception {
+        runWhileDisconnected(() -> executeOn(SOURCE, statements));
+    }
+
+    private interface SourceAction {
+        void run() throws Exception;
+    }
+
     /** The import reconnects by itself, because {@code start} would compare every row again. */
-    private static void executeWhileDisconnected(String... statements) throws SQLException {
+    private static void runWhileDisconnected(SourceAction action) throws Exception {
         try (Connection source = SOURCE.openConnection()) {
             executeSql(source, "SET sql_log_bin = 0", "ALTER USER importer ACCOUNT LOCK");
             try {
@@ -711,7 +765,7 @@ class ImportFailureIT {
                     });
                     return ids.isEmpty();
                 });
-                executeOn(SOURCE, statements);
+                action.run();
             } finally {
                 executeSql(source, "ALTER USER importer ACCOUNT UNLOCK");
             }

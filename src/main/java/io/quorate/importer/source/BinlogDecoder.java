@@ -68,13 +68,10 @@ public final class BinlogDecoder {
 
     /** Returns a deserializer that leaves rows, statements and compressed transactions to this class. */
     static EventDeserializer createDeserializer() {
-        EventDeserializer deserializer = new EventDeserializer();
+        EventDeserializer deserializer = new VerifyingDeserializer();
         for (EventType type : EventType.values()) {
             if (EventType.isRowMutation(type) || type == EventType.PARTIAL_UPDATE_ROWS_EVENT) {
-                deserializer.setEventDataDeserializer(type, input -> {
-                    BinlogStream.checkEventSize(input.available());
-                    return new ByteArrayEventDataDeserializer().deserialize(input);
-                });
+                deserializer.setEventDataDeserializer(type, new ByteArrayEventDataDeserializer());
             }
         }
         deserializer.setEventDataDeserializer(EventType.QUERY, new ByteArrayEventDataDeserializer());
@@ -87,7 +84,7 @@ public final class BinlogDecoder {
         return deserializer;
     }
 
-    void decodeEvent(Event event) throws IOException {
+    void decodeEvent(Event event) {
         EventType type = event.getHeader().getEventType();
         switch (type) {
             case GTID -> {
@@ -122,9 +119,9 @@ public final class BinlogDecoder {
         }
     }
 
-    private void startTransaction(MySqlGtid nextGtid, long timeMicros) throws IOException {
+    private void startTransaction(MySqlGtid nextGtid, long timeMicros) {
         if (gtid != null) {
-            throw new IOException("the binary log ends within transaction " + gtid);
+            throw createError("the binary log of the source is damaged: a transaction has no end");
         }
         gtid = nextGtid;
         commitTimeMicros = timeMicros;
@@ -251,7 +248,7 @@ public final class BinlogDecoder {
     }
 
     /** Decompresses one event at a time. The library would hold all of them, decoded by its own row decoders. */
-    private void decodeCompressedEvents(TransactionPayloadEventData data) throws IOException {
+    private void decodeCompressedEvents(TransactionPayloadEventData data) {
         ByteReader header = new ByteReader(data.getPayload());
         while (BinlogValues.readPacked(header) != TransactionPayloadEventDataDeserializer.OTW_PAYLOAD_HEADER_END_MARK) {
             header.skip((int) BinlogValues.readPacked(header));
@@ -261,6 +258,8 @@ public final class BinlogDecoder {
             for (Event event = nestedEvents.nextEvent(events); event != null; event = nestedEvents.nextEvent(events)) {
                 decodeEvent(event);
             }
+        } catch (IOException e) {
+            throw createError("the binary log of the source is damaged: cannot decompress a transaction: " + e);
         }
     }
 

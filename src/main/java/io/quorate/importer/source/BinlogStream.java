@@ -85,7 +85,7 @@ public final class BinlogStream implements AutoCloseable {
                 if (failure == null) {
                     decoder.decodeEvent(event);
                 }
-            } catch (IOException | RuntimeException e) {
+            } catch (RuntimeException e) {
                 recordFailure(e);
             }
         });

@@ -148,7 +148,7 @@ public final class SourceConnection implements AutoCloseable {
         return subtractGtids(queryValue("SELECT @@GLOBAL.gtid_purged"), gtids);
     }
 
-    String subtractGtids(String minuend, String subtrahend) {
+    public String subtractGtids(String minuend, String subtrahend) {
         return queryValue("SELECT GTID_SUBTRACT(%s, %s)".formatted(quoteString(minuend), quoteString(subtrahend)));
     }
 
