@@ -21,6 +21,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Enforces the package table in docs/architecture.md. */
 class ArchitectureTest {
     private static final Map<String, List<String>> ALLOWED_DEPENDENCIES = Map.ofEntries(
+            entry("base", List.of()),
             entry("platform", List.of()),
             entry("replication", List.of()),
             entry("schema", List.of()),
@@ -68,7 +69,9 @@ class ArchitectureTest {
     void dependsOnlyOnAllowedPackages(String packageName) {
         List<String> allowed = ALLOWED_DEPENDENCIES.get(packageName);
         Stream<String> forbidden = listPackages()
-                .filter(name -> !name.equals(packageName) && !name.equals("platform") && !allowed.contains(name));
+                .filter(name -> !name.equals(packageName)
+                        && !List.of("base", "platform").contains(name)
+                        && !allowed.contains(name));
         noClasses()
                 .that()
                 .resideInAnyPackage(toPatterns(Stream.of(packageName)))

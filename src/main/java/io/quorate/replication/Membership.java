@@ -1,6 +1,6 @@
 package io.quorate.replication;
 
-import io.quorate.platform.Majority;
+import io.quorate.base.Majority;
 import java.nio.ByteBuffer;
 import java.util.Comparator;
 import java.util.List;

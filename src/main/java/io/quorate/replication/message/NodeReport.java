@@ -34,6 +34,11 @@ public record NodeReport(
         return isAwaitingSnapshot() ? basePosition : lastPosition;
     }
 
+    /** Returns an index that is known to be committed, whatever the node's trust. It can be above the node's log. */
+    public long getCommittedIndex() {
+        return Math.max(commitIndex, appliedIndex);
+    }
+
     /** Returns the reported trust, or STALE if {@code member} shows that the reporting incarnation is superseded. */
     public TrustState getTrustAs(Member member) {
         return trust == TrustState.VERIFIED && incarnation < member.incarnation() ? TrustState.STALE : trust;

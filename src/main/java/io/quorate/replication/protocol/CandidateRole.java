@@ -96,7 +96,8 @@ final class CandidateRole implements RoleHandler {
             promises.put(node.id, node.createReport());
             ReportSet promised = ReportSet.of(node.getMembership(), promises);
             if (promised.reports().containsKey(node.id)
-                    && promised.selectCoveredBy(fencedPosition).isSufficient()) {
+                    && promised.selectCoveredBy(fencedPosition).isSufficient()
+                    && holdsReportedCommits()) {
                 return new PrimaryRole(node, cause);
             }
             if (tailSource == null && promised.isSufficient()) {
@@ -104,6 +105,11 @@ final class CandidateRole implements RoleHandler {
             }
         }
         return node.nowMillis >= deadlineMillis || !canWin() ? abandonCandidacy() : this;
+    }
+
+    /** A sufficient set implies this unless several logs were rolled back, which the tables may then reveal. */
+    private boolean holdsReportedCommits() {
+        return promises.values().stream().allMatch(report -> report.getCommittedIndex() <= fencedPosition.index());
     }
 
     private void requestTail(Map.Entry<NodeId, NodeReport> source) {

@@ -1,6 +1,6 @@
 package io.quorate.replication.protocol;
 
-import io.quorate.platform.Majority;
+import io.quorate.base.Majority;
 import io.quorate.replication.Member;
 import io.quorate.replication.Membership;
 import io.quorate.replication.MembershipChange;

@@ -1,11 +1,14 @@
 package io.quorate.replication.protocol;
 
+import io.quorate.base.Majority;
 import io.quorate.replication.Member;
 import io.quorate.replication.NodeId;
 import io.quorate.replication.TrustState;
 import io.quorate.replication.message.Message.Probe;
 import io.quorate.replication.message.Message.ProbeReply;
 import io.quorate.replication.message.NodeReport;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -87,8 +90,9 @@ final class Prober {
         replies.values()
                 .removeIf(timed -> node.nowMillis - timed.receiveMillis() > node.settings.primaryTimeoutMillis());
         ReportSet lost = collectSetWithoutPrimary();
-        Optional<NodeId> nominee =
-                lost.isSufficient() ? Nomination.chooseNominee(lost, node.settings) : Optional.empty();
+        Optional<NodeId> nominee = lost.isSufficient() && describeMissingCommits() == null
+                ? Nomination.chooseNominee(lost, node.settings)
+                : Optional.empty();
         graceDeadlineMillis =
                 nominee.isEmpty() ? NO_DEADLINE : Math.min(graceDeadlineMillis, node.nowMillis + GRACE_MILLIS);
         if (nominee.isEmpty() || (node.nowMillis < graceDeadlineMillis && expectsMoreReplies())) {
@@ -124,9 +128,29 @@ final class Prober {
         return Math.min(nextProbeMillis, graceDeadlineMillis);
     }
 
-    /** Returns whether the voters have had time to reply, and too few of them have. */
+    /** Returns whether the voters have had time to reply, and too few of them have, or their logs were rolled back. */
     boolean hasLostMajority() {
-        return areRepliesOverdue() && !collectReachableSet().isMajority();
+        return areRepliesOverdue() && (!collectReachableSet().isMajority() || describeMissingCommits() != null);
+    }
+
+    /**
+     * Returns null unless a node has applied entries that no log of a majority holds. A primary would give their indexes
+     * to other entries, which that node would skip.
+     */
+    private @Nullable String describeMissingCommits() {
+        ReportSet lost = collectSetWithoutPrimary();
+        if (!lost.isMajority()) {
+            return null;
+        }
+        long lastIndex =
+                lost.findMostReceived().getValue().getRequiredPosition().index();
+        Map.Entry<NodeId, NodeReport> newest = Collections.max(
+                collectReports(ProbeReply::primaryLost).entrySet(),
+                Map.Entry.comparingByValue(Comparator.comparingLong(NodeReport::getCommittedIndex)));
+        return newest.getValue().getCommittedIndex() <= lastIndex
+                ? null
+                : "the logs were rolled back: node %s has applied_index=%d, and a majority has at most log_index=%d; start the nodes on their current logs, or run 'quorate group recover'"
+                        .formatted(newest.getKey(), newest.getValue().getCommittedIndex(), lastIndex);
     }
 
     /** Returns the reachable voters that cannot be primary, if no other voter can be nominated in their presence. */
@@ -175,6 +199,10 @@ final class Prober {
                 || graceDeadlineMillis != NO_DEADLINE) {
             return null;
         }
+        String missingCommits = describeMissingCommits();
+        if (missingCommits != null) {
+            return missingCommits;
+        }
         ReportSet reachable = collectReachableSet();
         if (!reachable.isSufficient()) {
             return describeInsufficientSet(reachable) + describeStaleNodes(reachable);
@@ -198,11 +226,10 @@ final class Prober {
 
     private static String describeInsufficientSet(ReportSet reachable) {
         Set<NodeId> ids = reachable.reports().keySet();
-        long voterCount =
-                reachable.membership().members().stream().filter(Member::voter).count();
+        int voterCount = reachable.membership().listVoters().size();
         if (!reachable.isMajority()) {
             return "no majority: %d of %d voters are reachable and not stale %s, and %d are required; start the other nodes"
-                    .formatted(ids.size(), voterCount, ids, voterCount / 2 + 1);
+                    .formatted(ids.size(), voterCount, ids, Majority.computeSize(voterCount));
         }
         String commands = reachable.reports().entrySet().stream()
                 .filter(entry -> entry.getValue().trust() == TrustState.UNVERIFIED)

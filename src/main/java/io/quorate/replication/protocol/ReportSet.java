@@ -1,5 +1,6 @@
 package io.quorate.replication.protocol;
 
+import io.quorate.base.Majority;
 import io.quorate.replication.LogPosition;
 import io.quorate.replication.Member;
 import io.quorate.replication.Membership;
@@ -29,8 +30,7 @@ record ReportSet(Membership membership, NavigableMap<NodeId, NodeReport> reports
 
     /** Unlike in a sufficient set, a rebooted voter counts: {@code trust-disk} makes it verified without a loss. */
     boolean isMajority() {
-        return 2L * reports.size()
-                > membership.members().stream().filter(Member::voter).count();
+        return Majority.isReached(reports.size(), membership.listVoters().size());
     }
 
     boolean isSufficient() {

@@ -170,7 +170,7 @@ final class NodeProcess implements ReplicationListener, SimulatedPipeline.Host {
     public void onRoleChanged(RoleState state, String cause) {
         scheduler.trace(machine, cause, state);
         if (state.role() == Role.STARTING) {
-            group.checker.checkEpochStart(state, storage.getVisibleLog());
+            group.checker.checkEpochStart(state, storage.getVisibleLog(), store.getAppliedIndex());
         }
         pipeline.handleRoleChange(state, cause);
         clients.onRoleChanged(state.role());

@@ -84,7 +84,9 @@ final class SafetyChecker {
         }
     }
 
-    void checkEpochStart(RoleState state, LogImage log) {
+    void checkEpochStart(RoleState state, LogImage log, long appliedIndex) {
+        // The log already ends with the first entry of the epoch.
+        require(log.getLastIndex() > appliedIndex, "P1: a primary reuses an index that it has applied", state);
         require(startedEpochs.add(state.epoch()), "P2: an epoch started twice", state);
         countEvent("promotions");
         for (long index = log.state.base().position().index() + 1; index <= history.size(); index++) {

@@ -1,0 +1,5 @@
+/** Rules and utilities that every other package may use. */
+@NullMarked
+package io.quorate.base;
+
+import org.jspecify.annotations.NullMarked;
