@@ -156,6 +156,10 @@ public final class FakeGroups implements GroupGateway {
                 });
     }
 
+    boolean acceptsDataLoss(String group, String id) {
+        return getMigration(group, id).acceptsDataLoss;
+    }
+
     private Stream<FakeMigration> listRunning(String... groups) {
         return migrations.values().stream()
                 .filter(migration ->
@@ -190,6 +194,7 @@ public final class FakeGroups implements GroupGateway {
         private boolean backfilled;
         private boolean paused;
         private boolean postponed;
+ private boolean acceptsDataLoss;
         private long maxRowsPerSecond;
         private String error;
 
@@ -197,6 +202,7 @@ public final class FakeGroups implements GroupGateway {
             this.group = group;
             this.request = request;
             postponed = request.postponeCutOver();
+ acceptsDataLoss = request.acceptDataLoss();
             maxRowsPerSecond = request.maxRowsPerSecond();
         }
 
@@ -225,6 +231,7 @@ public final class FakeGroups implements GroupGateway {
                 case CANCEL -> error = "cancelled";
                 case RETRY -> {
                     attempt++;
+ acceptsDataLoss |= control.acceptDataLoss();
                     error = null;
                     backfilled = false;
                 }
@@ -237,7 +244,7 @@ public final class FakeGroups implements GroupGateway {
                                     "REVERT MIGRATION " + request.id(),
                                     control.getRevertOptions().selectPostponement(false),
                                     control.getRevertOptions().selectRate(0),
-                                    request.onConflict(),
+                                    request.onConflict(), control.acceptDataLoss(),
                                     control.rolloutRevision(),
                                     control.expectedRestoreId()));
                 }

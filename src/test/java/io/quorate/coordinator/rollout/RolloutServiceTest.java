@@ -944,6 +944,32 @@ class RolloutServiceTest {
     }
 
     @Test
+    void acceptsDataLossOnlyInTheRetriedGroupAndNotInTheRevert() {
+        startRollout(0, 5, false);
+        groups.failBackfills("g2");
+        finishAllRollouts();
+
+        service.controlRollout(new RolloutApi.ControlRequest(
+                new MigrationApi.ControlRequest("m1", Action.RETRY, 0).withAcceptDataLoss(true), List.of("g2")));
+        finishAllRollouts();
+        applyControl(Action.REVERT, "g2");
+        service.controlRollout(new RolloutApi.ControlRequest(
+                new MigrationApi.ControlRequest("m1", Action.REVERT, 0).withAcceptDataLoss(true), List.of("g3")));
+
+        assertThat(GROUPS).filteredOn(group -> groups.acceptsDataLoss(group, "m1")).containsExactly("g2");
+        assertThat(groups.acceptsDataLoss("g2", "m1-revert")).isFalse();
+        assertThat(groups.acceptsDataLoss("g3", "m1-revert")).isTrue();
+    }
+
+    @Test
+    void passesAcceptedDataLossToEveryGroup() {
+        service.startRollout(
+                new RolloutApi.StartRequest(createRequest("m1", "t").withAcceptDataLoss(true), GROUPS, 0, 5, false));
+
+        assertThat(GROUPS).allMatch(group -> groups.acceptsDataLoss(group, "m1"));
+    }
+
+    @Test
     void listsPartialRevertOfOldRolloutAsProblem() {
         startRollout(0, 5, false);
         for (int index = 0; index < 6; index++) {

@@ -30,26 +30,7 @@ public record MigrationRequest(
         this(id, database, statement, postponeCutOver, maxRowsPerSecond, onConflict, false, 0, null);
     }
 
-    public MigrationRequest(
-            String id,
-            String database,
-            String statement,
-            boolean postponeCutOver,
-            long maxRowsPerSecond,
-            OnConflict onConflict,
-            long rolloutRevision,
-            @Nullable String expectedRestoreId) {
-        this(
-                id,
-                database,
-                statement,
-                postponeCutOver,
-                maxRowsPerSecond,
-                onConflict,
-                false,
-                rolloutRevision,
-                expectedRestoreId);
-    }
+    
 
     public MigrationRequest withAcceptDataLoss(boolean isAccepted) {
         return new MigrationRequest(
