@@ -1,5 +1,10 @@
 package io.quorate.coordinator.rollout;
 
+import java.util.StringJoiner;
+import java.util.ArrayList;
+import java.util.TreeMap;
+import java.util.Map;
+import io.quorate.cluster.admin.migration.RevertChain;
 import io.quorate.cluster.Names;
 import io.quorate.cluster.OperationException;
 import io.quorate.cluster.OperationException.Kind;
@@ -61,6 +66,7 @@ record ControlValidator(
         }
         return refuseIfAll(task -> !task.hasEnded(State.COMPLETED), "no selected group has the new layout")
                 .or(() -> findFirst(State.COMPLETED, this::findMissingRevert))
+.or(this::findReappliedChange)
                 .or(() -> findFirst(State.COMPLETED, this::findGroupRevertRefusal))
                 .or(() -> findFirst(
                         State.COMPLETED,
@@ -76,13 +82,48 @@ record ControlValidator(
             return Optional.empty();
         }
         try {
-            gateway.callPrimary(task.group(), MigrationApi.SHOW, new MigrationApi.ShowRequest(rollout.getId()));
-            return Optional.empty();
-        } catch (OperationException e) {
-            return e.getKind() == Kind.NOT_FOUND
-                    ? Optional.of("group %s has no record of it; start the change again with a new id"
-                            .formatted(task.group()))
+            return gateway.findMigration(task.group(), rollout.getId()).isEmpty()
+                    ? Optional.of("group %s has no record of it; start the change again with a new id".formatted(task.group()))
                     : Optional.empty();
+        } catch (OperationException _) {
+            return Optional.empty();
+        }
+    }
+
+    /** A group runs the inverse rollout only once, so that would skip a group in which it was itself reverted. */
+    private Optional<String> findReappliedChange() {
+        Map<String, StringJoiner> groupsByReapplyingId = new TreeMap<>();
+        List<String> otherGroups = new ArrayList<>();
+        for (String group : rollout.listGroups(selection.and(GroupTask::isInEffect))) {
+            findReapplyingId(group)
+                    .ifPresentOrElse(
+                            id -> groupsByReapplyingId.computeIfAbsent(id, _ -> new StringJoiner(",")).add(group),
+                            () -> otherGroups.add(group));
+        }
+        if (groupsByReapplyingId.isEmpty()) {
+            return Optional.empty();
+        }
+        StringJoiner refusal = new StringJoiner("; ");
+        groupsByReapplyingId.forEach((id, groups) -> refusal.add(RevertChain.describeRefusal(id, groups.toString())));
+        if (!otherGroups.isEmpty()) {
+            refusal.add("for the other groups, run 'quorate migration revert %s --groups %s'"
+                    .formatted(rollout.getId(), String.join(",", otherGroups)));
+        }
+        return Optional.of(refusal.toString());
+    }
+
+    /** For a group that has the change of this rollout. The stored inverse rollout answers for one that is unavailable. */
+    private Optional<String> findReapplyingId(String group) {
+        if (rollout.listGroups(GroupTask::isCompletedWithoutRevert).contains(group)) {
+            return Optional.empty();
+        }
+        try {
+            return RevertChain.findReapplyingId(rollout.getId(), id -> gateway.findMigration(group, id));
+        } catch (OperationException _) {
+            String revertId = MigrationApi.getRevertId(rollout.getId());
+            return store.findRollout(revertId)
+                    .filter(inverse -> inverse.listGroups(task -> task.hasEnded(State.COMPLETED)).contains(group))
+                    .map(_ -> MigrationApi.getRevertId(revertId));
         }
     }
 

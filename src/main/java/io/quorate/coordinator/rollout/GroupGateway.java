@@ -1,5 +1,8 @@
 package io.quorate.coordinator.rollout;
 
+import io.quorate.cluster.admin.migration.MigrationApi;
+import io.quorate.cluster.admin.migration.GroupMigration;
+import io.quorate.cluster.OperationException;
 import io.quorate.cluster.admin.Endpoint;
 import io.quorate.cluster.admin.GroupView;
 import io.quorate.cluster.admin.NodeStatus;
@@ -16,6 +19,18 @@ public interface GroupGateway {
 
     default boolean hasPrimary(String group) {
         return findPrimaryStatus(group).isPresent();
+    }
+
+    /** Asks the primary of {@code group} for its record of migration {@code id}. Throws if it does not answer. */
+    default Optional<GroupMigration> findMigration(String group, String id) {
+        try {
+            return Optional.of(callPrimary(group, MigrationApi.SHOW, new MigrationApi.ShowRequest(id)));
+        } catch (OperationException e) {
+            if (e.getKind() != OperationException.Kind.NOT_FOUND) {
+                throw e;
+            }
+            return Optional.empty();
+        }
     }
 
     /** Makes one attempt with a short timeout; the next round repeats a call that failed. */

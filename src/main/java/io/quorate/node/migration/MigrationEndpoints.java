@@ -1,5 +1,6 @@
 package io.quorate.node.migration;
 
+import io.quorate.cluster.admin.migration.RevertChain;
 import io.quorate.cluster.OperationException;
 import io.quorate.cluster.OperationException.Kind;
 import io.quorate.cluster.admin.migration.GroupMigration;
@@ -177,6 +178,11 @@ final class MigrationEndpoints {
     }
 
     private MigrationSpec createInverse(String id) {
+        RevertChain.findReapplyingId(id, other -> migrations.get().findById(other).map(describer::describeMigration))
+                .ifPresent(reapplyingId -> {
+                    throw OperationException.ofRefusal("cannot revert migration %s: %s"
+                            .formatted(id, RevertChain.describeRefusal(reapplyingId, showMigration(id).group())));
+                });
         return getMigration(id).spec().createInverse(MigrationApi.getRevertId(id));
     }
 

@@ -285,7 +285,7 @@ public final class FakeGroups implements GroupGateway {
                         ? GroupMigration.RevertState.POSSIBLE
                         : GroupMigration.RevertState.IMPOSSIBLE;
             }
-            return revert.getState() == State.COMPLETED
+            return revert.getState() == State.COMPLETED && revert.getRevertState() != GroupMigration.RevertState.COMPLETED
                     ? GroupMigration.RevertState.COMPLETED
                     : GroupMigration.RevertState.STARTED;
         }

@@ -969,6 +969,36 @@ class RolloutServiceTest {
         assertThat(GROUPS).allMatch(group -> groups.acceptsDataLoss(group, "m1"));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesRevertThatWouldSkipGroupWhoseRevertWasReverted(boolean isGroupUnavailable) {
+        startRollout(0, 5, false);
+        finishAllRollouts();
+        revertAndFinish("m1", "g1");
+        revertAndFinish("m1-revert");
+        service.showRollout("m1");
+        if (isGroupUnavailable) {
+            groups.withoutMajority.add("g1");
+        }
+
+        assertThatThrownBy(() -> applyControl(Action.REVERT))
+                .hasMessageContainingAll(
+                        "'quorate migration revert m1-revert-revert --groups g1'",
+                        "'quorate migration revert m1 --groups g2,g3,g4,g5'");
+
+        assertThat(groups.listAttempts("g2")).containsExactly("m1#1");
+        groups.withoutMajority.clear();
+        revertAndFinish("m1-revert-revert", "g1");
+        revertAndFinish("m1", "g2", "g3", "g4", "g5");
+        assertThat(service.showRollout("m1").groups()).extracting(GroupMigration::layout).containsOnly(GroupMigration.Layout.OLD);
+    }
+
+    private void revertAndFinish(String id, String... selectedGroups) {
+        service.controlRollout(new RolloutApi.ControlRequest(
+                new MigrationApi.ControlRequest(id, Action.REVERT, 0), List.of(selectedGroups)));
+        finishAllRollouts();
+    }
+
     @Test
     void listsPartialRevertOfOldRolloutAsProblem() {
         startRollout(0, 5, false);
