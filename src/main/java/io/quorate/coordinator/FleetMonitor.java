@@ -74,6 +74,11 @@ public final class FleetMonitor {
                 cluster, groupNames.stream().map(cluster::getGroup).toList(), CoordinatorStatus.NODE_TIMEOUT));
     }
 
+    /** Asks the nodes of {@code group} now, on the calling thread. */
+    GroupView readCurrentGroup(String group) {
+        return client.readGroup(clusterFile.readConfig().getGroup(group));
+    }
+
     void refreshGroups() {
         ClusterConfig cluster = clusterFile.readConfig();
         view = client.readCluster(cluster, cluster.groups(), ClusterClient.STATUS_TIMEOUT);

@@ -5,6 +5,7 @@ import io.quorate.cluster.admin.AdminClient;
 import io.quorate.cluster.admin.Endpoint;
 import io.quorate.cluster.admin.GroupMember;
 import io.quorate.cluster.admin.GroupView;
+import io.quorate.cluster.admin.NodeStatus;
 import io.quorate.coordinator.rollout.GroupGateway;
 import java.time.Duration;
 import java.util.Optional;
@@ -16,6 +17,11 @@ record PrimaryGateway(FleetMonitor monitor, AdminClient client) implements Group
     @Override
     public Optional<GroupView> findGroup(String group) {
         return monitor.findGroup(group);
+    }
+
+    @Override
+    public Optional<NodeStatus> readPrimaryStatus(String group) {
+        return findPrimaryStatus(group).or(() -> monitor.readCurrentGroup(group).findPrimaryStatus());
     }
 
     @Override

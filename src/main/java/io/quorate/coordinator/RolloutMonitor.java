@@ -8,9 +8,9 @@ import io.quorate.coordinator.rollout.RolloutService;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +21,7 @@ public final class RolloutMonitor {
 
     private final FleetMonitor fleet;
     private final RolloutService rollouts;
-    private @Nullable Set<String> reviewedRestoreIds;
+    private @Nullable Map<String, String> reviewedRestoreIds;
 
     RolloutMonitor(FleetMonitor fleet, RolloutService rollouts) {
         this.fleet = fleet;
@@ -63,12 +63,18 @@ public final class RolloutMonitor {
         return listProblems(getOverview());
     }
 
-    /** Reviews the settled rollouts at the first call, and after each restore of a group until that has answered. */
+    /** Stores the restore ids and reviews the settled rollouts at the first call, and after each restore of a group until that has answered. */
     synchronized void reviewAfterRestore() {
-        Set<String> restoreIds = fleet.listGroups().stream()
-                .flatMap(group -> group.findPrimaryStatus().map(NodeStatus::getRestoreId).stream())
-                .collect(Collectors.toSet());
-        if (!restoreIds.equals(reviewedRestoreIds) && rollouts.reviewSettledRollouts()) {
+        Map<String, String> restoreIds = new HashMap<>();
+        fleet.listGroups()
+                .forEach(group -> group.findPrimaryStatus()
+                        .map(NodeStatus::getRestoreId)
+                        .ifPresent(id -> restoreIds.put(group.name(), id)));
+        if (restoreIds.equals(reviewedRestoreIds) || fleet.readConfig().groups().size() == 1) {
+            return;
+        }
+        rollouts.saveRestoreIds(restoreIds);
+        if (rollouts.reviewSettledRollouts()) {
             reviewedRestoreIds = restoreIds;
         }
     }

@@ -156,11 +156,6 @@ public record NodeStatus(
         return epoch / FIRST_RESTORED_EPOCH;
     }
 
-    /** Returns whether the group was restored or recovered after {@code time}, by the clock of the host that did so. */
-    public boolean isRestoredAfter(Instant time) {
-        return getRestoreId() != null && computeRestoreTime().isAfter(time);
-    }
-
     Instant computeRestoreTime() {
         return FIRST_RANGE_TIME.plusSeconds(computeEpochRange(epoch) - 1);
     }

@@ -1,10 +1,5 @@
 package io.quorate.coordinator.rollout;
 
-import java.util.StringJoiner;
-import java.util.ArrayList;
-import java.util.TreeMap;
-import java.util.Map;
-import io.quorate.cluster.admin.migration.RevertChain;
 import io.quorate.cluster.Names;
 import io.quorate.cluster.OperationException;
 import io.quorate.cluster.OperationException.Kind;
@@ -12,8 +7,13 @@ import io.quorate.cluster.admin.migration.GroupMigration.RevertState;
 import io.quorate.cluster.admin.migration.GroupMigration.State;
 import io.quorate.cluster.admin.migration.MigrationApi;
 import io.quorate.cluster.admin.migration.MigrationApi.Action;
+import io.quorate.cluster.admin.migration.RevertChain;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.StringJoiner;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -66,7 +66,7 @@ record ControlValidator(
         }
         return refuseIfAll(task -> !task.hasEnded(State.COMPLETED), "no selected group has the new layout")
                 .or(() -> findFirst(State.COMPLETED, this::findMissingRevert))
-.or(this::findReappliedChange)
+                .or(this::findReappliedChange)
                 .or(() -> findFirst(State.COMPLETED, this::findGroupRevertRefusal))
                 .or(() -> findFirst(
                         State.COMPLETED,
@@ -83,7 +83,8 @@ record ControlValidator(
         }
         try {
             return gateway.findMigration(task.group(), rollout.getId()).isEmpty()
-                    ? Optional.of("group %s has no record of it; start the change again with a new id".formatted(task.group()))
+                    ? Optional.of("group %s has no record of it; start the change again with a new id"
+                            .formatted(task.group()))
                     : Optional.empty();
         } catch (OperationException _) {
             return Optional.empty();
@@ -97,7 +98,9 @@ record ControlValidator(
         for (String group : rollout.listGroups(selection.and(GroupTask::isInEffect))) {
             findReapplyingId(group)
                     .ifPresentOrElse(
-                            id -> groupsByReapplyingId.computeIfAbsent(id, _ -> new StringJoiner(",")).add(group),
+                            id -> groupsByReapplyingId
+                                    .computeIfAbsent(id, _ -> new StringJoiner(","))
+                                    .add(group),
                             () -> otherGroups.add(group));
         }
         if (groupsByReapplyingId.isEmpty()) {
@@ -122,7 +125,8 @@ record ControlValidator(
         } catch (OperationException _) {
             String revertId = MigrationApi.getRevertId(rollout.getId());
             return store.findRollout(revertId)
-                    .filter(inverse -> inverse.listGroups(task -> task.hasEnded(State.COMPLETED)).contains(group))
+                    .filter(inverse -> inverse.listGroups(task -> task.hasEnded(State.COMPLETED))
+                            .contains(group))
                     .map(_ -> MigrationApi.getRevertId(revertId));
         }
     }

@@ -1,11 +1,11 @@
 package io.quorate.coordinator.rollout;
 
-import io.quorate.cluster.admin.migration.MigrationApi;
-import io.quorate.cluster.admin.migration.GroupMigration;
 import io.quorate.cluster.OperationException;
 import io.quorate.cluster.admin.Endpoint;
 import io.quorate.cluster.admin.GroupView;
 import io.quorate.cluster.admin.NodeStatus;
+import io.quorate.cluster.admin.migration.GroupMigration;
+import io.quorate.cluster.admin.migration.MigrationApi;
 import java.util.Optional;
 
 /** How a rollout reaches the primaries of its groups. */
@@ -15,6 +15,11 @@ public interface GroupGateway {
 
     default Optional<NodeStatus> findPrimaryStatus(String group) {
         return findGroup(group).flatMap(GroupView::findPrimaryStatus);
+    }
+
+    /** Like {@link #findPrimaryStatus}, but asks the nodes again if the last observation has no primary. */
+    default Optional<NodeStatus> readPrimaryStatus(String group) {
+        return findPrimaryStatus(group);
     }
 
     default boolean hasPrimary(String group) {

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param admitted whether the migration may have been started; recorded before the first request is sent
  * @param attempt the attempt that the group is to run
  * @param outcome null until that attempt has ended
- * @param restoreId the group's {@link NodeStatus#getRestoreId} when the task was last compared with it
+ * @param restoreId the group's {@link NodeStatus#getRestoreId} at the submission, or when the task was last compared with it
  */
 record GroupTask(
         String group,
@@ -238,10 +238,10 @@ record GroupTask(
         return isGroupRestored(primary) ? withRestoreId(primary.getRestoreId()).pauseAfterRestore() : this;
     }
 
-    /** Pauses this pending task once for each restore of its group after {@code submissionTime}. */
-    GroupTask handleRestoreBeforeAdmission(NodeStatus primary, Instant submissionTime) {
+    /** Pauses this pending task once for each change of its group's restore id. */
+    GroupTask handleRestoreBeforeAdmission(NodeStatus primary) {
         GroupTask compared = withRestoreId(primary.getRestoreId());
-        return !equals(compared) && primary.isRestoredAfter(submissionTime) ? compared.pauseAfterRestore() : compared;
+        return equals(compared) ? this : compared.pauseAfterRestore();
     }
 
     /** A restored state may lack later decisions of the operator, who must therefore resume the task. */

@@ -7,6 +7,7 @@ import io.quorate.cluster.admin.migration.RolloutApi;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -42,13 +43,14 @@ public record Rollout(
         retriedGroups = Objects.requireNonNullElse(retriedGroups, List.of());
     }
 
-    static Rollout create(RolloutApi.StartRequest request, Instant now) {
+    /** {@code restoreIds} lacks the groups that have no known restore. */
+    static Rollout create(RolloutApi.StartRequest request, Map<String, String> restoreIds, Instant now) {
         MigrationRequest migration = request.migration();
         GroupTask.Controls controls = GroupTask.Controls.create(
                 migration.maxRowsPerSecond(), migration.postponeCutOver(), migration.acceptDataLoss());
         List<GroupTask> tasks = request.groups().stream()
                 .distinct()
-                .map(group -> GroupTask.createPending(group, controls))
+                .map(group -> GroupTask.createPending(group, controls).withRestoreId(restoreIds.get(group)))
                 .toList();
         return new Rollout(
                 1,

@@ -67,7 +67,7 @@ final class RolloutDriver {
             GroupTask.Outcome outcome = task.outcome();
             NodeStatus primary = gateway.findPrimaryStatus(task.group()).orElse(null);
             if (primary != null && task.isPending()) {
-                GroupTask pending = task.handleRestoreBeforeAdmission(primary, rollout.createdAt());
+                GroupTask pending = task.handleRestoreBeforeAdmission(primary);
                 // A restore pauses the tasks, and may have lost their admission.
                 return asksEveryGroup || pending.controls().paused()
                         ? new OutcomeVerifier(gateway, rollout).verifyPendingTask(pending, primary)

@@ -1,6 +1,8 @@
 package io.quorate.coordinator.rollout;
 
 import io.quorate.cluster.OperationException;
+import io.quorate.cluster.Parallel;
+import io.quorate.cluster.admin.NodeStatus;
 import io.quorate.cluster.admin.migration.GroupMigration.State;
 import io.quorate.cluster.admin.migration.MigrationApi;
 import io.quorate.cluster.admin.migration.MigrationApi.Action;
@@ -16,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -150,9 +153,35 @@ public final class RolloutService {
     }
 
     public MigrationReport startRollout(RolloutApi.StartRequest request) {
-        Rollout created = Rollout.create(request, clock.instant());
+        Rollout created = Rollout.create(request, readRestoreIds(request.groups()), clock.instant());
         store.compareAndSet(created);
         return runAfterUpdate(() -> continueStart(getRollout(created.getId()), request));
+    }
+
+    /** A group without a primary has its last known restore id, so a restore that nobody has observed pauses its task. */
+    private Map<String, String> readRestoreIds(List<String> groups) {
+        Map<String, String> restoreIds = new ConcurrentHashMap<>();
+        List<Optional<NodeStatus>> primaries = Parallel.mapAll(groups, gateway::readPrimaryStatus);
+        if (primaries.contains(Optional.<NodeStatus>empty())) {
+            restoreIds.putAll(store.readRestoreIds());
+        }
+        for (int index = 0; index < groups.size(); index++) {
+            String group = groups.get(index);
+            primaries.get(index).ifPresent(primary -> restoreIds.compute(group, (_, _) -> primary.getRestoreId()));
+        }
+        return restoreIds;
+    }
+
+    /** Stores the restore ids that groups report, for the rollouts that are submitted while they have no primary. */
+    public void saveRestoreIds(Map<String, String> restoreIds) {
+        if (!restoreIds.isEmpty()) {
+            Map<String, String> saved = store.readRestoreIds();
+            restoreIds.forEach((group, restoreId) -> {
+                if (!restoreId.equals(saved.get(group))) {
+                    store.saveRestoreId(group, restoreId);
+                }
+            });
+        }
     }
 
     private MigrationReport continueStart(Rollout rollout, RolloutApi.StartRequest request) {

@@ -2,6 +2,7 @@ package io.quorate.coordinator.rollout;
 
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** Linearizable storage of rollouts, shared by all coordinators. A rollout that was restored from a backup is read as paused. Thread-safe. */
@@ -22,4 +23,9 @@ public interface RolloutStore {
      * did.
      */
     boolean compareAndSet(Rollout rollout);
+
+    /** Returns the last saved restore id of each group that has one. */
+    Map<String, String> readRestoreIds();
+
+    void saveRestoreId(String group, String restoreId);
 }

@@ -22,17 +22,19 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps each rollout as one row in the cluster's coordinator group. The table is created with the first rollout. */
+/** Keeps each rollout as one row in the cluster's coordinator group, as it does each restore id. A table is created with its first row. */
 public final class SqlRolloutStore implements RolloutStore, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SqlRolloutStore.class);
     private static final int FORMAT_VERSION = 1;
@@ -52,6 +54,11 @@ public final class SqlRolloutStore implements RolloutStore, AutoCloseable {
               document MEDIUMBLOB NOT NULL,
               KEY by_active (active),
               KEY by_creation (created_at_millis))""";
+    private static final String CREATE_DATABASE = "CREATE DATABASE IF NOT EXISTS quorate_coordinator";
+    private static final String CREATE_RESTORE_TABLE = """
+            CREATE TABLE IF NOT EXISTS quorate_coordinator.restores (
+              group_name VARBINARY(255) NOT NULL PRIMARY KEY,
+              restore_id VARBINARY(255) NOT NULL)""";
     private static final String SELECT = "SELECT format_version, document FROM quorate_coordinator.rollouts ";
 
     // The values of the column "active". Coordinators of release 0.1.0 select only ACTIVE.
@@ -61,6 +68,10 @@ public final class SqlRolloutStore implements RolloutStore, AutoCloseable {
 
     private interface SqlOperation<T> {
         T execute(Connection connection, @Nullable String restoreId) throws SQLException;
+    }
+
+    private interface RowDecoder<T> {
+        T decodeRow(ResultSet row) throws SQLException;
     }
 
     /** {@code restoreId} is constant, because a primary closes its connections at the end of its epoch. */
@@ -125,6 +136,28 @@ public final class SqlRolloutStore implements RolloutStore, AutoCloseable {
     }
 
     @Override
+    public Map<String, String> readRestoreIds() {
+        return runOnPrimary(
+                        Kind.UNREACHABLE,
+                        (connection, _) -> selectRows(
+                                connection,
+                                row -> Map.entry(row.getString(1), row.getString(2)),
+                                "SELECT group_name, restore_id FROM quorate_coordinator.restores"))
+                .stream()
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+    }
+
+    @Override
+    public void saveRestoreId(String group, String restoreId) {
+        runOnPrimary(Kind.OUTCOME_UNKNOWN, (connection, _) -> {
+            executeUpdate(connection, CREATE_DATABASE);
+            executeUpdate(connection, CREATE_RESTORE_TABLE);
+            return executeUpdate(
+                    connection, "REPLACE INTO quorate_coordinator.restores VALUES (?, ?)", group, restoreId);
+        });
+    }
+
+    @Override
     public void close() {
         for (PrimaryConnection idle = idleConnections.poll(); idle != null; idle = idleConnections.poll()) {
             closeConnection(idle);
@@ -143,20 +176,30 @@ public final class SqlRolloutStore implements RolloutStore, AutoCloseable {
             // A rollout needs several groups, so a single group is spared the polling.
             return List.of();
         }
-        return runOnPrimary(Kind.UNREACHABLE, (connection, restoreId) -> {
-            List<Rollout> rollouts = new ArrayList<>();
-            try (PreparedStatement statement = prepareStatement(connection, SELECT + clause, parameter);
-                    ResultSet rows = statement.executeQuery()) {
-                while (rows.next()) {
-                    rollouts.add(decodeRollout(rows.getInt(1), rows.getBytes(2)).handleStoreRestore(restoreId));
-                }
-            } catch (SQLException e) {
-                if (!UNKNOWN_DATABASE_OR_TABLE.contains(e.getErrorCode())) {
-                    throw e;
-                }
+        return runOnPrimary(
+                Kind.UNREACHABLE,
+                (connection, restoreId) -> selectRows(
+                        connection,
+                        row -> decodeRollout(row.getInt(1), row.getBytes(2)).handleStoreRestore(restoreId),
+                        SELECT + clause,
+                        parameter));
+    }
+
+    /** Returns no rows if the table has yet to be created. */
+    private static <T> List<T> selectRows(
+            Connection connection, RowDecoder<T> decoder, String sql, Object... parameters) throws SQLException {
+        List<T> results = new ArrayList<>();
+        try (PreparedStatement statement = prepareStatement(connection, sql, parameters);
+                ResultSet rows = statement.executeQuery()) {
+            while (rows.next()) {
+                results.add(decoder.decodeRow(rows));
             }
-            return rollouts;
-        });
+        } catch (SQLException e) {
+            if (!UNKNOWN_DATABASE_OR_TABLE.contains(e.getErrorCode())) {
+                throw e;
+            }
+        }
+        return results;
     }
 
     static Rollout decodeRollout(int formatVersion, byte[] document) {
@@ -169,7 +212,7 @@ public final class SqlRolloutStore implements RolloutStore, AutoCloseable {
     }
 
     private static boolean insertRollout(Connection connection, Rollout rollout, byte[] document) throws SQLException {
-        executeUpdate(connection, "CREATE DATABASE IF NOT EXISTS quorate_coordinator");
+        executeUpdate(connection, CREATE_DATABASE);
         executeUpdate(connection, CREATE_TABLE);
         try {
             return executeUpdate(

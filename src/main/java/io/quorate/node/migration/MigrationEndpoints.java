@@ -1,12 +1,12 @@
 package io.quorate.node.migration;
 
-import io.quorate.cluster.admin.migration.RevertChain;
 import io.quorate.cluster.OperationException;
 import io.quorate.cluster.OperationException.Kind;
 import io.quorate.cluster.admin.migration.GroupMigration;
 import io.quorate.cluster.admin.migration.MigrationApi;
 import io.quorate.cluster.admin.migration.MigrationApi.ControlRequest;
 import io.quorate.cluster.admin.migration.MigrationRequest;
+import io.quorate.cluster.admin.migration.RevertChain;
 import io.quorate.cluster.http.HttpRoutes;
 import io.quorate.migration.Controls;
 import io.quorate.migration.Migration;
@@ -178,10 +178,14 @@ final class MigrationEndpoints {
     }
 
     private MigrationSpec createInverse(String id) {
-        RevertChain.findReapplyingId(id, other -> migrations.get().findById(other).map(describer::describeMigration))
+        RevertChain.findReapplyingId(
+                        id, other -> migrations.get().findById(other).map(describer::describeMigration))
                 .ifPresent(reapplyingId -> {
                     throw OperationException.ofRefusal("cannot revert migration %s: %s"
-                            .formatted(id, RevertChain.describeRefusal(reapplyingId, showMigration(id).group())));
+                            .formatted(
+                                    id,
+                                    RevertChain.describeRefusal(
+                                            reapplyingId, showMigration(id).group())));
                 });
         return getMigration(id).spec().createInverse(MigrationApi.getRevertId(id));
     }

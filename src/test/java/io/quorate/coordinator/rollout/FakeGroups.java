@@ -194,7 +194,7 @@ public final class FakeGroups implements GroupGateway {
         private boolean backfilled;
         private boolean paused;
         private boolean postponed;
- private boolean acceptsDataLoss;
+        private boolean acceptsDataLoss;
         private long maxRowsPerSecond;
         private String error;
 
@@ -202,7 +202,7 @@ public final class FakeGroups implements GroupGateway {
             this.group = group;
             this.request = request;
             postponed = request.postponeCutOver();
- acceptsDataLoss = request.acceptDataLoss();
+            acceptsDataLoss = request.acceptDataLoss();
             maxRowsPerSecond = request.maxRowsPerSecond();
         }
 
@@ -231,7 +231,7 @@ public final class FakeGroups implements GroupGateway {
                 case CANCEL -> error = "cancelled";
                 case RETRY -> {
                     attempt++;
- acceptsDataLoss |= control.acceptDataLoss();
+                    acceptsDataLoss |= control.acceptDataLoss();
                     error = null;
                     backfilled = false;
                 }
@@ -244,7 +244,8 @@ public final class FakeGroups implements GroupGateway {
                                     "REVERT MIGRATION " + request.id(),
                                     control.getRevertOptions().selectPostponement(false),
                                     control.getRevertOptions().selectRate(0),
-                                    request.onConflict(), control.acceptDataLoss(),
+                                    request.onConflict(),
+                                    control.acceptDataLoss(),
                                     control.rolloutRevision(),
                                     control.expectedRestoreId()));
                 }
@@ -285,7 +286,8 @@ public final class FakeGroups implements GroupGateway {
                         ? GroupMigration.RevertState.POSSIBLE
                         : GroupMigration.RevertState.IMPOSSIBLE;
             }
-            return revert.getState() == State.COMPLETED && revert.getRevertState() != GroupMigration.RevertState.COMPLETED
+            return revert.getState() == State.COMPLETED
+                            && revert.getRevertState() != GroupMigration.RevertState.COMPLETED
                     ? GroupMigration.RevertState.COMPLETED
                     : GroupMigration.RevertState.STARTED;
         }

@@ -4,14 +4,18 @@ import io.quorate.cluster.OperationException;
 import io.quorate.cluster.admin.Json;
 import java.time.Instant;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 
 /** Stores the same JSON documents as {@link SqlRolloutStore}. */
 final class InMemoryRolloutStore implements RolloutStore {
     private final SequencedMap<String, Rollout> rollouts = new LinkedHashMap<>();
+
+    private final Map<String, String> restoreIds = new HashMap<>();
 
     volatile boolean failsLists;
 
@@ -56,5 +60,15 @@ final class InMemoryRolloutStore implements RolloutStore {
             rollouts.put(rollout.getId(), SqlRolloutStore.decodeRollout(1, Json.MAPPER.writeValueAsBytes(rollout)));
         }
         return matches;
+    }
+
+    @Override
+    public synchronized Map<String, String> readRestoreIds() {
+        return Map.copyOf(restoreIds);
+    }
+
+    @Override
+    public synchronized void saveRestoreId(String group, String restoreId) {
+        restoreIds.put(group, restoreId);
     }
 }

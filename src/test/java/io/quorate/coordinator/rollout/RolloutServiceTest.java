@@ -18,6 +18,7 @@ import io.quorate.testing.ExpectedFailure;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -736,11 +737,18 @@ class RolloutServiceTest {
     void runsEarlierRolloutFirstInRestoredGroup(boolean submittedAfterRestore) {
         startRollout(0, 5, false);
         finishAllRollouts();
+        if (submittedAfterRestore) {
+            groups.restoreGroup("g2", RESTORE_TIME, false);
+            saveRestoreId("g2");
+        }
         groups.withoutMajority.add("g2");
-        now = RESTORE_TIME.plusSeconds(submittedAfterRestore ? 1 : -1);
         startOtherRollout("m2", "t");
 
-        groups.restoreGroup("g2", RESTORE_TIME, false);
+        if (submittedAfterRestore) {
+            groups.withoutMajority.clear();
+        } else {
+            groups.restoreGroup("g2", RESTORE_TIME, false);
+        }
         finishAllRollouts();
 
         assertThat(groups.listAttempts("g2")).isEmpty();
@@ -778,10 +786,33 @@ class RolloutServiceTest {
         groups.restoreGroup("g2", Instant.parse("2026-01-01T00:00:00Z"), false);
         finishAllRollouts();
 
-        var attempts = groups.listAttempts("g2");
-        ExpectedFailure.assertStillFails(
-                "bug-earlier-release-restore-runs-pending-rollout",
-                () -> assertThat(attempts).isEmpty());
+        assertThat(groups.listAttempts("g2")).isEmpty();
+        assertState(State.PAUSED);
+    }
+
+    /** By the clocks, the restore precedes the submission in both cases. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void comparesGroupThatIsUnavailableAtSubmissionWithItsSavedRestoreId(boolean isRestoredAgain) {
+        groups.restoreGroup("g2", RESTORE_TIME, false);
+        saveRestoreId("g2");
+        if (isRestoredAgain) {
+            service.saveRestoreIds(Map.of("g2", "id of an earlier restore"));
+        }
+        groups.withoutMajority.add("g2");
+        now = RESTORE_TIME.plusSeconds(3600);
+        service = startCoordinator();
+        startRollout(0, 5, false);
+
+        groups.withoutMajority.clear();
+        finishAllRollouts();
+
+        assertState(isRestoredAgain ? State.PAUSED : State.COMPLETED);
+    }
+
+    private void saveRestoreId(String group) {
+        service.saveRestoreIds(
+                Map.of(group, groups.findPrimaryStatus(group).orElseThrow().getRestoreId()));
     }
 
     @Test
@@ -956,7 +987,9 @@ class RolloutServiceTest {
         service.controlRollout(new RolloutApi.ControlRequest(
                 new MigrationApi.ControlRequest("m1", Action.REVERT, 0).withAcceptDataLoss(true), List.of("g3")));
 
-        assertThat(GROUPS).filteredOn(group -> groups.acceptsDataLoss(group, "m1")).containsExactly("g2");
+        assertThat(GROUPS)
+                .filteredOn(group -> groups.acceptsDataLoss(group, "m1"))
+                .containsExactly("g2");
         assertThat(groups.acceptsDataLoss("g2", "m1-revert")).isFalse();
         assertThat(groups.acceptsDataLoss("g3", "m1-revert")).isTrue();
     }
@@ -990,7 +1023,9 @@ class RolloutServiceTest {
         groups.withoutMajority.clear();
         revertAndFinish("m1-revert-revert", "g1");
         revertAndFinish("m1", "g2", "g3", "g4", "g5");
-        assertThat(service.showRollout("m1").groups()).extracting(GroupMigration::layout).containsOnly(GroupMigration.Layout.OLD);
+        assertThat(service.showRollout("m1").groups())
+                .extracting(GroupMigration::layout)
+                .containsOnly(GroupMigration.Layout.OLD);
     }
 
     private void revertAndFinish(String id, String... selectedGroups) {

@@ -281,7 +281,9 @@ class AlterStatementIT {
                                 "migration",
                                 "start",
                                 "ALTER TABLE t MODIFY c DECIMAL(8,1), MODIFY d DATE",
-                                "--database=scratch", "--accept-data-loss", "--dry-run")
+                                "--database=scratch",
+                                "--accept-data-loss",
+                                "--dry-run")
                         .assertExitCode(0)
                         .stdout())
                 .contains("would change 2 values of column c", "would change 1 values of column d");

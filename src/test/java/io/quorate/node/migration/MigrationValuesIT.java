@@ -231,7 +231,8 @@ class MigrationValuesIT {
                 .assertExitCode(0);
 
         assertThat(generateId(table)).isEqualTo("2001");
-assertThat(table.runControl("revert").assertExitCode(3).stderr()).contains("run 'quorate migration revert %s-revert-revert".formatted(table.getId()));
+        assertThat(table.runControl("revert").assertExitCode(3).stderr())
+                .contains("run 'quorate migration revert %s-revert-revert".formatted(table.getId()));
     }
 
     /** The revert lowers the counter from 40001 to 4. {@code statements} follow the revert. */

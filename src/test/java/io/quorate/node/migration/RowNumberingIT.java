@@ -34,8 +34,10 @@ class RowNumberingIT {
 
         assertThat(queryPrimary(table, "SELECT COUNT(*) FROM items WHERE number = id + 100"))
                 .containsExactly(List.of(Integer.toString(MigratingTable.ROW_COUNT + 1)));
-        assertThat(table.runControl("revert", "--wait").assertExitCode(1).stderr()).contains("would be dropped");
-CLUSTER.runCommand("migration", "retry", table.getId() + "-revert", "--accept-data-loss", "--wait").assertExitCode(0);
+        assertThat(table.runControl("revert", "--wait").assertExitCode(1).stderr())
+                .contains("would be dropped");
+        CLUSTER.runCommand("migration", "retry", table.getId() + "-revert", "--accept-data-loss", "--wait")
+                .assertExitCode(0);
         table.assertEqualsExpected();
     }
 

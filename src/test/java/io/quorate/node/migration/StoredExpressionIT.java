@@ -92,7 +92,8 @@ class StoredExpressionIT {
 
         String replacement = ADD_TOTAL.replace("ADD", "MODIFY");
         assertThat(table.runStart(replacement, "--dry-run").stdout()).contains("'-5.00' would become");
-        table.runStart(replacement, "--id=replacement", "--accept-data-loss", "--wait").assertExitCode(0);
+        table.runStart(replacement, "--id=replacement", "--accept-data-loss", "--wait")
+                .assertExitCode(0);
         assertThat(CLUSTER.runCommand("migration", "revert", "replacement")
                         .assertExitCode(3)
                         .stderr())

@@ -30,8 +30,6 @@ public record MigrationRequest(
         this(id, database, statement, postponeCutOver, maxRowsPerSecond, onConflict, false, 0, null);
     }
 
-    
-
     public MigrationRequest withAcceptDataLoss(boolean isAccepted) {
         return new MigrationRequest(
                 id,
