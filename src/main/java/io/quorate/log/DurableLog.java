@@ -29,6 +29,13 @@ public final class DurableLog implements LogStorage, RetainedLog, AutoCloseable 
     private long generation;
 
     private long appliedIndex = Long.MAX_VALUE;
+    private long commitIndex;
+    /** The files hold the same entries as the protocol's log up to this index. */
+    private long durableIndex;
+    // Invariant: readableIndex is the lower of commitIndex and durableIndex. An entry can be committed before this node
+    // has written it, while the files still hold the uncommitted entry that it replaces.
+    private volatile long readableIndex;
+
     private long appendedBytes;
     private long syncedBytes;
 
@@ -39,6 +46,7 @@ public final class DurableLog implements LogStorage, RetainedLog, AutoCloseable 
         this.replicationExecutor = replicationExecutor;
         this.listener = listener;
         chain = files.getChain();
+        durableIndex = chain.getLastIndex();
         cache = new TailCache(files.getSettings().cacheBytes(), chain.getLastIndex());
         loader = new EntryLoader(files.getSegmentOpener(), chain::getSegments, replicationExecutor, listener);
         writer = new LogWriter(
@@ -63,6 +71,7 @@ public final class DurableLog implements LogStorage, RetainedLog, AutoCloseable 
     public void truncateAfter(long index) {
         if (index < cache.getLastIndex()) {
             generation++;
+            setDurableIndex(Math.min(durableIndex, index));
             cache.truncateAfter(index);
             removeEntries(() -> chain.truncateAfter(index));
         }
@@ -76,6 +85,8 @@ public final class DurableLog implements LogStorage, RetainedLog, AutoCloseable 
     @Override
     public void resetLog(long baseIndex) {
         generation++;
+        commitIndex = Math.min(commitIndex, baseIndex);
+        setDurableIndex(0);
         cache.resetCache(baseIndex);
         removeEntries(() -> chain.resetLog(baseIndex));
     }
@@ -95,12 +106,29 @@ public final class DurableLog implements LogStorage, RetainedLog, AutoCloseable 
         Runnable completion = () -> {
             syncedBytes = requestBytes;
             if (requestGeneration == generation) {
+                setDurableIndex(lastIndex);
                 cache.evictThrough(lastIndex, appliedIndex);
             }
             listener.onSynced(sequence);
         };
         writer.submitRequest(new LogWriter.Request(pendingChanges, () -> replicationExecutor.execute(completion)));
         pendingChanges = new ArrayList<>();
+    }
+
+    /** Shows the entries up to {@code index}, which the protocol's log must hold, to the {@link CommittedLogReader}s. */
+    public void setCommitIndex(long index) {
+        commitIndex = index;
+        readableIndex = Math.min(commitIndex, durableIndex);
+    }
+
+    private void setDurableIndex(long index) {
+        durableIndex = index;
+        readableIndex = Math.min(commitIndex, durableIndex);
+    }
+
+    /** Returns a reader whose first entry is the one at {@code firstIndex}. Thread-safe. */
+    public CommittedLogReader createCommittedReader(long firstIndex) {
+        return new CommittedLogReader(files, () -> readableIndex, firstIndex);
     }
 
     /** Keeps the large entries above {@code index} in memory. */

@@ -90,16 +90,14 @@ final class EntryLoader implements AutoCloseable {
         if (!loadingIndexes.add(fromIndex)) {
             return;
         }
-        long toIndex = durableIndex;
-        for (Segment segment : segments.get().reversed()) {
-            if (segment.getFirstIndex() <= fromIndex) {
-                Read read = new Read(segment, fromIndex, toIndex, generation);
-                readExecutor.execute(() -> executeRead(read));
-                return;
-            }
-            toIndex = Math.min(toIndex, segment.getFirstIndex() - 1);
+        List<Segment> retained = segments.get();
+        int segmentIndex = ChunkReader.findSegment(retained, fromIndex);
+        if (segmentIndex < 0) {
+            throw new IllegalStateException("cannot read the log: index=" + fromIndex + " has been trimmed");
         }
-        throw new IllegalStateException("cannot read the log: index=" + fromIndex + " has been trimmed");
+        long toIndex = ChunkReader.limitToSegment(retained, segmentIndex, durableIndex);
+        Read read = new Read(retained.get(segmentIndex), fromIndex, toIndex, generation);
+        readExecutor.execute(() -> executeRead(read));
     }
 
     private record Read(Segment segment, long fromIndex, long toIndex, long generation) {}
@@ -134,28 +132,10 @@ final class EntryLoader implements AutoCloseable {
         if (readSegments.size() > Segment.MAX_MAPPED_COUNT) {
             readSegments.removeFirst().clearOffsets();
         }
-        List<LogEntry> chunk = new ArrayList<>();
-        long byteCount = 0;
-        long offset = segment.findOffset(read.fromIndex());
-        try (SegmentReader reader = new SegmentReader(opener, segment.getPath())) {
-            while (read.fromIndex() + chunk.size() <= read.toIndex() && byteCount < CHUNK_BYTES) {
-                SegmentReader.StoredFrame stored = reader.readFrame(offset, segment.getSalt());
-                if (stored == null) {
-                    throw new IOException("invalid log frame: path=%s, offset=%d".formatted(segment.getPath(), offset));
-                }
-                if (stored.frame() instanceof Frame.Entries(List<LogEntry> entries) && !entries.isEmpty()) {
-                    segment.recordFrame(entries.getFirst().index(), offset);
-                    for (LogEntry entry : entries) {
-                        if (entry.index() == read.fromIndex() + chunk.size() && entry.index() <= read.toIndex()) {
-                            chunk.add(entry);
-                            byteCount += EntryLists.measureBytes(entry);
-                        }
-                    }
-                }
-                offset = stored.endOffset();
-            }
-        }
-        return chunk;
+        ChunkReader.Range range =
+                new ChunkReader.Range(segment, segment.findOffset(read.fromIndex()), read.fromIndex(), read.toIndex());
+        return ChunkReader.readChunk(opener, range, CHUNK_BYTES, segment::recordFrame)
+                .entries();
     }
 
     @Override

@@ -159,7 +159,8 @@ public final class LogFiles implements Closeable {
         chain.trimThrough(Math.min(index, getBaseIndex()));
     }
 
-    private long getBaseIndex() {
+    /** Thread-safe. */
+    long getBaseIndex() {
         return saved.state().base().position().index();
     }
 

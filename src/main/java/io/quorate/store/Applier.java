@@ -13,6 +13,7 @@ import io.quorate.store.payload.CatalogEntry;
 import io.quorate.store.payload.CheckEntry;
 import io.quorate.store.payload.PayloadHeader;
 import io.quorate.store.payload.PayloadKind;
+import io.quorate.store.payload.RetentionHold;
 import io.quorate.store.payload.SessionResult;
 import java.util.EnumMap;
 import java.util.List;
@@ -124,13 +125,15 @@ public final class Applier {
         ByteReader body = new ByteReader(payload);
         PayloadHeader header = PayloadHeader.read(body);
         PayloadKind kind = header.kind();
+        Catalog previousCatalog = getCatalog();
         ApplyResult result;
         try {
             result = switch (kind) {
                 case WRITE -> applyWrite(index, body);
                 case CATALOG -> applyCatalogEntry(index, CatalogEntry.decode(body));
                 case CHECK -> applyCheckEntry(index, header, CheckEntry.decode(body));
-                case GROUP_VERSION -> raiseGroupVersion(GroupVersion.fromNumber(body.readByte()));
+                case GROUP_VERSION -> raiseGroupVersion(index, GroupVersion.fromNumber(body.readByte()));
+                case RETENTION_HOLD -> changeRetentionHold(RetentionHold.Change.decode(body));
                 case MIGRATION, ACCOUNT, IMPORT ->
                     requireNonNull(handlers.get(kind), () -> "no handler for payload kind " + kind)
                             .applyEntry(index, body, batch);
@@ -141,6 +144,7 @@ public final class Applier {
             result = ApplyResult.BLOCKED;
         }
         if (!(result instanceof ApplyResult.Blocked)) {
+            recordHistory(index, result, previousCatalog);
             advanceIndex(index, header);
         }
         if (staged == null && getStagedWrites() != null) {
@@ -156,6 +160,17 @@ public final class Applier {
         appliedIndex = index;
     }
 
+    private void recordHistory(long index, ApplyResult result, Catalog previousCatalog) {
+        if (!groupVersion.isAtLeast(GroupVersion.V4)) {
+            return;
+        }
+        if (result instanceof ApplyResult.Rejected) {
+            store.getGeneration().history().recordRejection(index, batch);
+        } else if (getCatalog().getSchemaVersion() != previousCatalog.getSchemaVersion()) {
+            store.getGeneration().history().recordTransition(index, previousCatalog, getCatalog(), batch);
+        }
+    }
+
     private void advanceIndex(long index, PayloadHeader header) {
         appliedIndex = index;
         getTables().getCommitTime().raiseTime(header.commitTimeMicros());
@@ -167,13 +182,22 @@ public final class Applier {
         }
     }
 
-    private ApplyResult raiseGroupVersion(GroupVersion version) {
+    private ApplyResult raiseGroupVersion(long index, GroupVersion version) {
         if (!groupVersion.isAtLeast(version)) {
+            if (version.isAtLeast(GroupVersion.V4) && !groupVersion.isAtLeast(GroupVersion.V4)) {
+                store.getGeneration().history().startHistory(index, batch);
+            }
             Generation.writeGroupVersion(version, batch);
             groupVersion = version;
             IndexPartitioning.enableIfAllowed(store.getGeneration().database(), version);
             store.getMaintenance().scheduleSpareCreation(store.getGeneration());
         }
+        return ApplyResult.APPLIED;
+    }
+
+    private ApplyResult changeRetentionHold(RetentionHold.Change change) {
+        groupVersion.requireAtLeast(GroupVersion.V4, "A retention hold");
+        store.getGeneration().history().changeHold(change, batch);
         return ApplyResult.APPLIED;
     }
 

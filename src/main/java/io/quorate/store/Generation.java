@@ -13,7 +13,7 @@ import java.util.stream.LongStream;
 import org.rocksdb.Cache;
 
 /** One open database with the state that is derived from it. Installing a snapshot replaces all of it. */
-record Generation(Database database, Tables tables, SessionResults sessions) {
+record Generation(Database database, Tables tables, SessionResults sessions, HistoryRecorder history) {
     // Holds the group version, so that an older release refuses the store and its snapshots.
     private static final String FORMAT_KEY = "format-version";
 
@@ -32,7 +32,8 @@ record Generation(Database database, Tables tables, SessionResults sessions) {
             SpilledBatch.recoverDatabase(database);
             database.getKeyspaces().loadSharedKeyspaces();
             SessionResults sessions = new SessionResults(database);
-            return new Generation(database, new Tables(database), sessions);
+            HistoryRecorder history = new HistoryRecorder(database);
+            return new Generation(database, new Tables(database), sessions, history);
         } catch (RuntimeException e) {
             database.close();
             throw e;

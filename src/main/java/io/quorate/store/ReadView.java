@@ -40,6 +40,12 @@ public final class ReadView implements AutoCloseable {
                 : Instant.EPOCH.plus(version.commitTimeMicros, ChronoUnit.MICROS);
     }
 
+    /** Returns the history of the entries up to the index of this view. */
+    public LogHistory getHistory() {
+        checkOpen();
+        return new LogHistory(version);
+    }
+
     /** Returns whether this view holds the data of {@code table}, a definition that may come from a later catalog. */
     public boolean canRead(TableDefinition table) {
         return table.indexes().stream().allMatch(index -> version.keyspaces.contains(index.keyspaceId()))

@@ -1,10 +1,12 @@
 package io.quorate.store;
 
 import io.quorate.store.catalog.Catalog;
+import io.quorate.store.payload.RetentionHold;
 import io.quorate.store.payload.SessionResult;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -142,6 +144,11 @@ public final class Store implements AutoCloseable {
     /** Returns the commit time at the applied index in microseconds since 1970, or 0 below group version 4. */
     public long getCommitTimeMicros() {
         return version.commitTimeMicros;
+    }
+
+    /** Returns the retention holds by name, including those of the batch that is being applied. */
+    public Map<String, RetentionHold> getRetentionHolds() {
+        return generation.history().getHolds();
     }
 
     /** Returns the version of the last applied entry. After a restart it can be lower until the log is replayed. */

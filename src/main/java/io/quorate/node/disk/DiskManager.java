@@ -17,9 +17,9 @@ import io.quorate.replication.budget.DiskPolicy;
 import io.quorate.replication.budget.DiskUsage;
 import io.quorate.replication.budget.FileSystemSpace;
 import io.quorate.replication.budget.FileSystemSpace.Threshold;
+import io.quorate.replication.budget.LogHold;
 import io.quorate.replication.budget.StorageReport;
 import io.quorate.store.CompactionLimiter;
-import io.quorate.store.GroupVersion;
 import io.quorate.store.Store;
 import io.quorate.store.TombstoneCompactor;
 import java.time.Duration;
@@ -76,8 +76,8 @@ public final class DiskManager implements AutoCloseable {
         driver.setDiskStallCheck(probe::isStalled);
         consumers
                 .diskSpace()
-                .setAvailableBytes(meter.measureUsage(driver.getRetainedLog(), false)
-                        .getTableBytesAbove(Threshold.BUILD_PROGRESS));
+                .setAvailableBytes(
+                        meter.measureUsage(driver.getRetainedLog()).getTableBytesAbove(Threshold.BUILD_PROGRESS));
         driver.getStorageMessenger()
                 .setMessageHandler((sender, message) -> receivedReports.put(sender, StorageReport.decode(message)));
     }
@@ -101,8 +101,10 @@ public final class DiskManager implements AutoCloseable {
         }
         long appliedBytes = driver.getWriteAdmission().getAppliedBytes();
         policy.setAdmittedBytes(appliedBytes);
-        boolean hasReports = store.getGroupVersion().isAtLeast(GroupVersion.V2);
-        DiskUsage usage = meter.measureUsage(driver.getRetainedLog(), hasReports);
+        policy.setHolds(store.getRetentionHolds().values().stream()
+                .map(hold -> new LogHold(hold.index(), hold.maxLogBytes()))
+                .toList());
+        DiskUsage usage = meter.measureUsage(driver.getRetainedLog());
         if (usage.tableSpace().isBelow(Threshold.RETENTION)) {
             usage = usage.withCompactionBytes(store.measureCompactionBytes());
         }
@@ -123,11 +125,8 @@ public final class DiskManager implements AutoCloseable {
         for (Member peer : status.membership()
                 .withoutMember(driver.getReplica().getNodeId())
                 .members()) {
-            // An empty node does not know the group version yet.
-            if (hasReports || policy.hasReportOf(peer.id())) {
-                driver.getStorageMessenger()
-                        .sendMessage(peer.id(), decision.report().encode());
-            }
+            driver.getStorageMessenger()
+                    .sendMessage(peer.id(), decision.report().encode());
         }
         publishMeasurement(
                 new Measurement(usage, decision, consumers.installer().getRemainingBytes()));

@@ -47,11 +47,10 @@ public final class DiskMeter {
         injectedRetentionBytes = byteCount;
     }
 
-    /** @param hasReports whether every member reports what it needs, without which a large budget would stay full */
-    DiskUsage measureUsage(RetainedLog log, boolean hasReports) {
+    DiskUsage measureUsage(RetainedLog log) {
         long defaultBytes = Math.max(
                 settings.retentionBytes(),
-                hasReports && settings.scalesWithDisk() ? logDirectory.getTotalSpace() / DEFAULT_RETENTION_DIVISOR : 0);
+                settings.scalesWithDisk() ? logDirectory.getTotalSpace() / DEFAULT_RETENTION_DIVISOR : 0);
         long configuredBytes = configuredRetention == null ? defaultBytes : configuredRetention.byteCount();
         return new DiskUsage(
                 measureSpace(tablesDirectory),

@@ -71,6 +71,7 @@ final class CommitPipeline implements CommitService {
     private final ApplyFeeder feeder;
     private final CommitReplies replies;
     private final LongSupplier nanoClock;
+    private final CommitClock commitClock;
     private final WriteAdmission admission = new WriteAdmission();
     /** Holds at most one request of each client session. */
     private final Queue<Request> requests = new MpscUnboundedArrayQueue<>(1024);
@@ -97,13 +98,15 @@ final class CommitPipeline implements CommitService {
             ReplicaState state,
             ApplyFeeder feeder,
             CommitReplies replies,
-            LongSupplier nanoClock) {
+            LongSupplier nanoClock,
+            CommitClock commitClock) {
         this.protocol = protocol;
         this.executor = executor;
         this.state = state;
         this.feeder = feeder;
         this.replies = replies;
         this.nanoClock = nanoClock;
+        this.commitClock = commitClock;
         stepDownNanos = nanoClock.getAsLong();
     }
 
@@ -208,7 +211,7 @@ final class CommitPipeline implements CommitService {
 
     @Override
     public void submit(long epoch, byte[] payload, Callback callback) {
-        queueRequest(new Request(epoch, payload, RequestKind.WRITE, callback));
+        queueRequest(new Request(epoch, commitClock.preparePayload(payload), RequestKind.WRITE, callback));
     }
 
     @Override
@@ -308,7 +311,7 @@ final class CommitPipeline implements CommitService {
         }
         long result = payload == null
                 ? protocol.requestReadConfirmation(request.epoch())
-                : protocol.submit(request.epoch(), payload);
+                : commitClock.appendPayload(request.epoch(), payload, timed -> protocol.submit(request.epoch(), timed));
         if (result == ReplicationProtocol.REFUSED) {
             request.callback().complete(createWriteRefusal());
         } else if (payload == null) {

@@ -3,6 +3,7 @@ package io.quorate.node.replica;
 import io.quorate.cluster.Deadline;
 import io.quorate.cluster.NodeConfig;
 import io.quorate.cluster.OperationException;
+import io.quorate.log.CommittedLogReader;
 import io.quorate.log.DurableLog;
 import io.quorate.log.LogFiles;
 import io.quorate.log.LogListener;
@@ -31,6 +32,7 @@ import io.quorate.sql.CommitService;
 import io.quorate.store.Store;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -103,7 +105,9 @@ public final class ReplicationDriver implements AutoCloseable {
         promotions = new PromotionRecorder(node, dependencies.events(), executor::getRecentStallMillis);
         protocol = new ReplicationEngine(
                 id, settings, recovered, log, transport, new ProtocolEffects(), new SecureRandom());
-        commits = new CommitPipeline(protocol, executor, state, feeder, replies, System::nanoTime);
+        CommitClock commitClock =
+                new CommitClock(InstantSource.system(), store::getGroupVersion, store::getCommitTimeMicros);
+        commits = new CommitPipeline(protocol, executor, state, feeder, replies, System::nanoTime, commitClock);
         commits.setLogBacklogCheck(log::isBacklogFull);
         handle = new ReplicaHandle(protocol, executor, state, feeder, transport, dependencies);
         tableRepair = new TableRepair(dependencies.store(), dependencies.snapshots(), handle);
@@ -174,6 +178,11 @@ public final class ReplicationDriver implements AutoCloseable {
 
     public RetainedLog getRetainedLog() {
         return log;
+    }
+
+    /** See {@link DurableLog#createCommittedReader}. */
+    public CommittedLogReader createCommittedReader(long firstIndex) {
+        return log.createCommittedReader(firstIndex);
     }
 
     public WriteAdmission getWriteAdmission() {
@@ -312,6 +321,7 @@ public final class ReplicationDriver implements AutoCloseable {
     private final class ProtocolEffects implements ReplicationListener {
         @Override
         public void onCommitIndexAdvanced(long commitIndex) {
+            log.setCommitIndex(commitIndex);
             feeder.advanceCommitIndex(commitIndex);
         }
 

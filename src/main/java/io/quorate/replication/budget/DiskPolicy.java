@@ -39,6 +39,7 @@ public final class DiskPolicy {
     /** A restarted member reports a lower index until it has learned the commit index again. */
     private final Map<NodeId, Long> highestStoredIndexes = new HashMap<>();
 
+    private List<LogHold> holds = List.of();
     private long admittedBytes;
     private long fullSinceMillis = Long.MAX_VALUE;
     private long almostFullSinceMillis = Long.MAX_VALUE;
@@ -54,13 +55,13 @@ public final class DiskPolicy {
         admittedBytes = totalBytes;
     }
 
+    public void setHolds(List<LogHold> currentHolds) {
+        holds = currentHolds;
+    }
+
     public void onReport(NodeId sender, StorageReport report, long nowMillis) {
         reports.put(sender, new ReceivedReport(report, admittedBytes, nowMillis));
         highestStoredIndexes.merge(sender, report.storedIndex(), Math::max);
-    }
-
-    public boolean hasReportOf(NodeId peer) {
-        return reports.containsKey(peer);
     }
 
     public DiskDecision makeDecision(ReplicationStatus status, DiskUsage usage, long nowMillis) {
@@ -129,9 +130,7 @@ public final class DiskPolicy {
     /** Keeps what a member lacks if all of it is within the budget. A member that has not reported may lack anything. */
     private long findTrimIndex(ReplicationStatus status, DiskUsage usage, long nowMillis) {
         RetainedLog log = usage.log();
-        long budgetBytes = Math.clamp(
-                log.getSizeBytes() + usage.getLogSpace().getBytesAbove(Threshold.RETENTION), 0, usage.maxLogBytes());
-        long budgetIndex = Math.max(status.baseIndex(), log.findTrimIndex(budgetBytes));
+        long budgetIndex = findBudgetIndex(status, usage, usage.maxLogBytes());
         long trimIndex = Math.max(budgetIndex, log.findTrimIndex(usage.minLogBytes()));
         long runningMemberIndex = Math.min(budgetIndex, findRunningMemberBudgetIndex(status, usage));
         for (Member member : status.membership().withoutMember(id).members()) {
@@ -145,7 +144,19 @@ public final class DiskPolicy {
                 trimIndex = Math.min(trimIndex, storedIndex);
             }
         }
+        // Unlike a member, a reader can use the newer part of what it holds.
+        for (LogHold hold : holds) {
+            trimIndex = Math.min(trimIndex, Math.max(hold.index(), findBudgetIndex(status, usage, hold.maxLogBytes())));
+        }
         return trimIndex;
+    }
+
+    /** Returns the trim index at which the log fits both {@code maxLogBytes} and the free space. */
+    private static long findBudgetIndex(ReplicationStatus status, DiskUsage usage, long maxLogBytes) {
+        RetainedLog log = usage.log();
+        long budgetBytes =
+                Math.clamp(log.getSizeBytes() + usage.getLogSpace().getBytesAbove(Threshold.RETENTION), 0, maxLogBytes);
+        return Math.max(status.baseIndex(), log.findTrimIndex(budgetBytes));
     }
 
     /**

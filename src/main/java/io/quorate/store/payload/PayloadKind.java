@@ -13,7 +13,8 @@ public enum PayloadKind {
     ACCOUNT(4),
     GROUP_VERSION(5),
     CHECK(6),
-    IMPORT(7);
+    IMPORT(7),
+    RETENTION_HOLD(8);
 
     private static final List<PayloadKind> KINDS = List.of(values());
 

@@ -71,7 +71,7 @@ class CommitRepliesTest {
     @Test
     void failsVisibilityBarrierWithTheErrorOfAnAbandonedCommitAsCause() {
         CommitPipeline commits =
-                new CommitPipeline(null, null, new ReplicaState(new NodeId("n1"), 1), null, replies, () -> 0);
+                new CommitPipeline(null, null, new ReplicaState(new NodeId("n1"), 1), null, replies, () -> 0, null);
         addCommits(write);
         replies.takeCommits(2, Duration.ZERO);
 

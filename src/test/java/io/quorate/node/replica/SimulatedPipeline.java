@@ -7,7 +7,9 @@ import io.quorate.replication.ReplicationProtocol;
 import io.quorate.replication.RoleState;
 import io.quorate.sql.CommitService;
 import io.quorate.store.ApplyResult;
+import io.quorate.store.GroupVersion;
 import io.quorate.store.catalog.Catalog;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,7 +59,9 @@ public final class SimulatedPipeline {
         ApplyQueue queue = new BatchQueue();
         CommitReplies replies = new CommitReplies(queue, _ -> {});
         feeder = new ApplyFeeder(log::readEntries, queue, replies, host::getNanos);
-        commits = new CommitPipeline(protocol, new EventLoop(), state, feeder, replies, host::getNanos);
+        CommitClock clock =
+                new CommitClock(() -> Instant.EPOCH.plusNanos(host.getNanos()), () -> GroupVersion.LATEST, () -> 0);
+        commits = new CommitPipeline(protocol, new EventLoop(), state, feeder, replies, host::getNanos, clock);
         appliedCommits = new AppliedCommits(store::applyEntry);
     }
 

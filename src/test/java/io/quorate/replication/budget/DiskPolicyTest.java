@@ -46,6 +46,25 @@ class DiskPolicyTest {
     }
 
     @Test
+    void keepsTheNewestHeldEntriesThatFitTheBudgetAndTheDisk() {
+        maxLogBytes = 500;
+        reportStoredIndexes(LAST_INDEX, LAST_INDEX, LAST_INDEX, LAST_INDEX);
+        policy.setHolds(List.of(new LogHold(4000, 10_000), new LogHold(1000, 10_000)));
+        assertThat(makeDecision(AMPLE_BYTES).trimIndex()).isEqualTo(1000);
+        assertThat(makeDecision(900).trimIndex())
+                .as("1,100 bytes short of space")
+                .isEqualTo(1100);
+        baseIndex = 4500;
+        assertThat(makeDecision(900).trimIndex()).as("on a full disk").isEqualTo(LAST_INDEX);
+        baseIndex = 0;
+
+        policy.setHolds(List.of(new LogHold(1000, 3000)));
+        assertThat(makeDecision(AMPLE_BYTES).trimIndex()).isEqualTo(2000);
+        policy.setHolds(List.of(new LogHold(LAST_INDEX, 3000)));
+        assertThat(makeDecision(AMPLE_BYTES).trimIndex()).isEqualTo(LAST_INDEX - MIN_LOG_BYTES);
+    }
+
+    @Test
     void keepsUpToOneReserveOfLogForARunningMemberWhileSpaceIsLow() {
         baseIndex = LAST_INDEX - 600;
         reportStoredIndexes(LAST_INDEX - 500, LAST_INDEX, LAST_INDEX, LAST_INDEX);
