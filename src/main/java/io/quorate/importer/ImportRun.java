@@ -1,16 +1,13 @@
 package io.quorate.importer;
 
-import com.github.shyiko.mysql.binlog.GtidSet;
-import io.quorate.cluster.OperationException;
+import io.quorate.cluster.admin.importer.ImportApi;
 import io.quorate.cluster.admin.importer.ImportStatus.State;
 import io.quorate.cluster.admin.importer.SourceOptions;
 import io.quorate.importer.source.SourceConnection;
 import io.quorate.importer.source.SourceConnector;
 import io.quorate.importer.source.SourceInspector;
-import io.quorate.importer.source.SourceTable;
 import io.quorate.store.Store;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.function.LongSupplier;
@@ -37,7 +34,8 @@ final class ImportRun {
     private final TargetWriter writer;
     private final RunContext context;
     private final IndexBuilder indexBuilder;
-    private final KeylessTables keylessTables;
+    private final TableVerifier verifier;
+    private final ImportCompleter completer;
     private volatile boolean isConnected;
     private volatile @Nullable StateStart stateStart;
 
@@ -56,7 +54,8 @@ final class ImportRun {
                 new SourceWorkers(scope, connector),
                 new ScanPacer(scope, lag, maxRowsPerSecond));
         indexBuilder = new IndexBuilder(host, epoch, context);
-        keylessTables = new KeylessTables(context);
+        verifier = new TableVerifier(context);
+        completer = new ImportCompleter(context, verifier);
     }
 
     void start() {
@@ -69,7 +68,7 @@ final class ImportRun {
         recordServer();
         isConnected = true;
         scope.startLoop("commit", COMMIT_INTERVAL, () -> writer.runAtomically(writer::submitEntry));
-        keylessTables.copyTables();
+        new KeylessTables(context).copyTables();
         SourceConnection lagConnection = openConnection();
         UnloggedGtidMonitor unloggedGtids = new UnloggedGtidMonitor(lagConnection, writer.getPosition());
         ChangeApplier applier = new ChangeApplier(context, store, lag);
@@ -81,7 +80,7 @@ final class ImportRun {
         });
 
         if (enterState(State.COPYING)) {
-            new TableScanner(context, connection, this::copyChunk).scanTables();
+            new TableScanner(context, connection, () -> {}, this::copyChunk).scanTables();
             context.waitForPosition(connection.readVisibleGtids());
             writer.updateProgress(progress -> progress.withState(State.INDEXING));
         }
@@ -91,8 +90,8 @@ final class ImportRun {
         }
         scope.startLoop("check", ChangeChecker.INTERVAL, new ChangeChecker(context)::checkTransactions);
         if (enterState(State.VERIFYING)) {
-            new TableScanner(context, connection, this::compareChunk).scanTables();
-            waitForChecks(connection.readExecutedGtids());
+            verifier.compareRemainingRows(connection, () -> {});
+            verifier.waitForChecks(connection.readExecutedGtids());
             writer.updateProgress(progress -> progress.withState(State.FOLLOWING));
         }
         connection.close();
@@ -137,70 +136,9 @@ final class ImportRun {
         return chunk.getTable().isKeyless() ? 0 : ChunkCopier.copyChunk(context, connection, chunk);
     }
 
-    private long compareChunk(SourceConnection connection, Chunk chunk) {
-        return chunk.getTable().isKeyless()
-                ? keylessTables.compareTable(connection, chunk.getTable())
-                : RowComparer.compareChunk(context, connection, chunk);
-    }
-
-    private void waitForChecks(GtidSet gtids) {
-        scope.waitUntil(() -> gtids.isContainedWithin(
-                new GtidSet(writer.getProgress().verification().gtids())));
-    }
-
-    /** Completes an import that follows its source. A failure other than a refusal ends the run instead of being thrown. */
-    void completeImport() {
-        try (SourceConnection connection = context.connector().openConnection(RESPONSE_TIMEOUT)) {
-            SourceInspector inspector = inspectReadOnlySource(connection);
-            inspector.checkServer();
-            GtidSet finalGtids = connection.readVisibleGtids();
-            List<SourceTable> finalTables = inspector.readUnchangedTables(context.tables());
-            waitForChecks(finalGtids);
-            if (inspector.mayOmitStatements(context.schema())) {
-                compareAllTables(connection);
-            } else {
-                compareChangedKeylessTables();
-            }
-            connection.requireTransactions(writer.getPosition().formatStartedGtids());
-            inspectReadOnlySource(connection);
-            if (!connection.readVisibleGtids().isContainedWithin(finalGtids)) {
-                throw OperationException.ofRefusal("cannot complete the import: the source still commits transactions");
-            }
-            writer.runAtomically(() -> {
-                finalTables.forEach(writer::raiseAutoIncrement);
-                writer.updateProgress(progress -> progress.withState(State.COMPLETED));
-                writer.waitUntilApplied();
-                scope.endRun(new CancellationException("the import is completed"));
-            });
-        } catch (OperationException e) {
-            throw e;
-        } catch (RuntimeException e) {
-            scope.endRun(e);
-        }
-    }
-
-    /** Synchronized because concurrent requests would share the progress of the pass. */
-    private synchronized void compareAllTables(SourceConnection connection) {
-        scope.checkRunning();
-        writer.updateProgress(progress -> progress.withScan(ImportProgress.Scan.START));
-        new TableScanner(context, connection, this::compareChunk).scanTables();
-    }
-
-    private void compareChangedKeylessTables() {
-        List<String> changedNames = writer.getProgress().verification().changedKeylessTables();
-        context.workers()
-                .runTasks(
-                        context.tables().stream().filter(table -> changedNames.contains(table.getName())),
-                        keylessTables::compareTable);
-    }
-
-    private SourceInspector inspectReadOnlySource(SourceConnection connection) {
-        SourceInspector inspector =
-                new SourceInspector(connection, context.schema().database());
-        inspector.findWriteAccess().ifPresent(reason -> {
-            throw OperationException.ofRefusal("cannot complete the import: " + reason);
-        });
-        return inspector;
+    /** See {@link ImportCompleter#requestCompletion}. */
+    void requestCompletion(ImportApi.CompleteRequest request) {
+        completer.requestCompletion(request);
     }
 
     /** Ends the run, and returns once each of its entries has an outcome. */
@@ -228,7 +166,7 @@ final class ImportRun {
     }
 
     Optional<String> findWaitReason() {
-        return indexBuilder.findWaitReason();
+        return indexBuilder.findWaitReason().or(scope::findWaitReason);
     }
 
     /** Returns the finished fraction of the state of {@code progress}. */

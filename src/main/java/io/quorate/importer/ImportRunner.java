@@ -86,7 +86,7 @@ final class ImportRunner {
                     epoch,
                     stored,
                     cipher.openSource(settings.sealedSource()),
-                    () -> registry.getImport(id).settings().maxRowsPerSecond());
+                    () -> registry.getImport(id).getScanRateLimit());
             runs.put(id, run);
             run.start();
         }

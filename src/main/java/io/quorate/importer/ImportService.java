@@ -185,11 +185,12 @@ public final class ImportService implements AutoCloseable {
         return showImport(id);
     }
 
-    public ImportStatus completeImport(String id) {
+    public ImportStatus completeImport(ImportApi.CompleteRequest request) {
+        String id = request.id();
         // The run is found first: one that a concurrent verification has replaced can no longer commit.
         Optional<ImportRun> run = runner.findActiveRun(id);
         if (registry.getImport(id).getProgress().state() == State.FOLLOWING) {
-            run.ifPresent(ImportRun::completeImport);
+            run.ifPresent(active -> active.requestCompletion(request));
         }
         return showImport(id);
     }

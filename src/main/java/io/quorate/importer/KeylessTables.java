@@ -2,7 +2,6 @@ package io.quorate.importer;
 
 import static java.util.Objects.requireNonNull;
 
-import io.quorate.cluster.admin.importer.ImportStatus.State;
 import io.quorate.importer.source.ImportException;
 import io.quorate.importer.source.SourceConnection;
 import io.quorate.importer.source.SourceTable;
@@ -14,6 +13,7 @@ import io.quorate.schema.value.Binary;
 import io.quorate.store.Cursor;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -51,12 +51,16 @@ final class KeylessTables {
         connection.requireTransactions(writer.getPosition().formatStartedGtids());
         String gtids;
         try (SourceConnection lockHolder = context.connector().openConnection(ImportRun.RESPONSE_TIMEOUT)) {
-            lockHolder.lockTable(table);
+            lockHolder.limitIdleTime();
+            context.scope()
+                    .waitUntil(
+                            () -> "transactions on the source keep table " + table + " locked",
+                            () -> lockHolder.tryLockTables(List.of(table), SourceConnection.LockMode.READ));
             connection.beginSnapshot();
             // A writer keeps its table lock until its GTID is executed. One that owns a GTID may be waiting for this
             // lock.
             gtids = connection.readExecutedGtids().toString();
-            lockHolder.unlockTable();
+            lockHolder.unlockTables();
         }
         long rowCount = readRows(connection, table, values -> writer.runAtomically(() -> insertRow(table, values)));
         writer.updateProgress(progress -> progress.withSnapshot(table.getName(), gtids)
@@ -171,12 +175,9 @@ final class KeylessTables {
     }
 
     private long readRows(SourceConnection connection, SourceTable table, Consumer<@Nullable Object[]> consumer) {
-        // The comparison at the completion is downtime, and so is not throttled.
-        boolean isThrottled = writer.getProgress().state() != State.FOLLOWING;
+
         return connection.readRows(table, "", values -> {
-            if (isThrottled) {
-                context.pacer().acquireRows(1);
-            }
+            context.pacer().acquireRows(1);
             consumer.accept(values);
         });
     }

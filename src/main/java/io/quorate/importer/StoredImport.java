@@ -1,5 +1,6 @@
 package io.quorate.importer;
 
+import io.quorate.cluster.admin.importer.ImportStatus.State;
 import io.quorate.importer.source.SourceSchema;
 import java.util.concurrent.ThreadLocalRandom;
 
@@ -17,6 +18,11 @@ record StoredImport(String id, SourceSchema schema, Settings settings, Revision 
 
     ImportProgress getProgress() {
         return revision.progress;
+    }
+
+    /** Returns the limit on scanned rows per second, or 0. The comparison at the completion is downtime, and has none. */
+    long getScanRateLimit() {
+        return getProgress().state() == State.FOLLOWING ? 0 : settings.maxRowsPerSecond;
     }
 
     boolean isFinished() {

@@ -18,11 +18,17 @@ final class TableScanner {
 
     private final RunContext context;
     private final SourceConnection connection;
+    private final Runnable precondition;
     private final ToLongBiFunction<SourceConnection, Chunk> task;
     private final Queue<OpenTask> openTasks = new ArrayDeque<>();
 
-    /** {@code task} returns the row count of its chunk. A table without a key is one chunk. */
-    TableScanner(RunContext context, SourceConnection connection, ToLongBiFunction<SourceConnection, Chunk> task) {
+    /** {@code precondition} runs before each chunk, and {@code task} returns the row count of its chunk. A table without a key is one chunk. */
+    TableScanner(
+            RunContext context,
+            SourceConnection connection,
+            Runnable precondition,
+            ToLongBiFunction<SourceConnection, Chunk> task) {
+        this.precondition = precondition;
         this.context = context;
         this.connection = connection;
         this.task = task;
@@ -67,6 +73,7 @@ final class TableScanner {
     private void submitChunk(Chunk chunk, int nextTableIndex, byte @Nullable [] lastKeyValues) {
         finishTasks(MAX_OPEN_TASKS - 1);
         context.pacer().waitForLowLag();
+        precondition.run();
         openTasks.add(new OpenTask(
                 context.workers().submitTask(worker -> task.applyAsLong(worker, chunk)),
                 nextTableIndex,

@@ -65,10 +65,14 @@ class ImportBenchmark {
             try {
                 shop.startImport(SOURCE).assertExitCode(0);
                 List.of("copying", "indexing", "verifying").forEach(this::measureState);
-                completion = executor.submit(() -> shop.runCommand("complete", "--wait"));
+                completion = executor.submit(() -> shop.runCommand(
+                        "complete",
+                        Boolean.getBoolean("trustBinlog")
+                                ? new String[] {"--wait", "--trust-binlog"}
+                                : new String[] {"--wait"}));
                 Thread.sleep(Duration.ofSeconds(5));
             } finally {
-                executeOn(SOURCE, "SET GLOBAL super_read_only = ON");
+                executeOn(SOURCE, "SET PERSIST super_read_only = ON");
             }
             completion.get().assertExitCode(0);
             executeSql(target, "UPDATE shop.orders SET revision = revision + 1 LIMIT 1");

@@ -278,7 +278,10 @@ class ImportFailureIT {
                 "INSERT INTO app.keyless VALUES (8)",
                 "SET sql_log_bin = 0",
                 "DELETE FROM app.keyless WHERE n = 8");
-        assertThat(app.completeImport(SOURCE).assertExitCode(1).stdout()).contains("app.keyless differ");
+        assertThat(app.completeImport(SOURCE, "--trust-binlog")
+                        .assertExitCode(1)
+                        .stdout())
+                .contains("app.keyless differ");
     }
 
     @Test
@@ -288,7 +291,10 @@ class ImportFailureIT {
                 "UPDATE app.items SET code = 8 WHERE id = 2",
                 "SET sql_log_bin = 0",
                 "UPDATE app.items SET code = 9 WHERE id = 2");
-        assertThat(app.completeImport(SOURCE).assertExitCode(1).stdout()).contains("(id=2) of table app.items differs");
+        assertThat(app.completeImport(SOURCE, "--trust-binlog")
+                        .assertExitCode(1)
+                        .stdout())
+                .contains("(id=2) of table app.items differs");
     }
 
     @Test
@@ -686,7 +692,8 @@ class ImportFailureIT {
         app.startImport(FILTERED_SOURCE, "--wait").assertExitCode(0);
         executeOn(FILTERED_SOURCE, "USE mysql", "TRUNCATE app.items", "INSERT INTO app.items (id) VALUES (4)");
 
-        assertThat(app.completeImport(FILTERED_SOURCE).exitCode()).isNotZero();
+        assertThat(app.completeImport(FILTERED_SOURCE, "--trust-binlog").exitCode())
+                .isNotZero();
         assertThat(app.waitForError()).contains("(id=1) of table app.items is not on the source");
     }
 
@@ -696,7 +703,7 @@ class ImportFailureIT {
         app.startImport(FILTERED_SOURCE, "--wait").assertExitCode(0);
         executeOn(FILTERED_SOURCE, "USE mysql", "INSERT INTO app.items (id) VALUES (4)");
 
-        app.completeImport(FILTERED_SOURCE).assertExitCode(0);
+        app.completeImport(FILTERED_SOURCE, "--trust-binlog").assertExitCode(0);
         app.assertSameTables(FILTERED_SOURCE);
     }
 

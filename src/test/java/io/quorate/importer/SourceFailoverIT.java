@@ -70,7 +70,7 @@ class SourceFailoverIT {
                 proxy.closeConnections();
             }
 
-            app.completeImport(REPLICA).assertExitCode(1);
+            app.completeImport(REPLICA, "--trust-binlog").assertExitCode(1);
             assertThat(app.waitForError()).contains("items", "differ");
             executeOn(REPLICA, useDatabase, "SET sql_log_bin = 0", "UPDATE items SET n = 1 WHERE id = 1");
             app.startImport(options).assertExitCode(0);

@@ -102,13 +102,17 @@ record TestImport(ClusterFixture cluster, String database) {
     }
 
     /** Runs {@code complete} while {@code source} is read-only. */
-    CommandResult completeImport(MysqlServer source) throws SQLException {
-        executeOn(source, "SET GLOBAL super_read_only = ON");
+    CommandResult completeImport(MysqlServer source, String... arguments) throws SQLException {
+        executeOn(source, "SET PERSIST super_read_only = ON");
         try {
-            return runCommand("complete");
+            return runCommand("complete", arguments);
         } finally {
-            executeOn(source, "SET GLOBAL read_only = OFF");
+            makeWritable(source);
         }
+    }
+
+    static void makeWritable(MysqlServer source) throws SQLException {
+        executeOn(source, "SET PERSIST super_read_only = OFF", "SET GLOBAL read_only = OFF");
     }
 
     /** Compares the indexes and the bytes of every value, through a driver and queries that the import does not use. */

@@ -134,10 +134,18 @@ public final class ImportCommand {
 
     @Command(
             name = "complete",
-            description = "Apply and check the last changes of a read-only source, and open the tables for writes.")
+            description = "Compare every row with the read-only source, and open the tables for writes.")
     static final class Complete extends ImportSubcommand.ById {
-        /** Covers the comparison of large tables without a key. */
-        private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(10);
+        @Option(
+                names = "--trust-binlog",
+                description =
+                        "Compare only the rows that the binary log has changed since the verification. This shortens the downtime, and loses later writes under sql_log_bin=0.")
+        private boolean trustBinlog;
+
+        @Option(
+                names = "--allow-unpersisted-read-only",
+                description = "Accept a source whose super_read_only ends at its next restart.")
+        private boolean allowUnpersistedReadOnly;
 
         @Option(names = "--wait", description = "Wait for the source to become read-only instead of refusing.")
         private boolean waitRequested;
@@ -151,8 +159,8 @@ public final class ImportCommand {
                             .callPrimary(
                                     group,
                                     ImportApi.COMPLETE,
-                                    new ImportApi.ImportId(id),
-                                    getTimeout(REQUEST_TIMEOUT))));
+                                    new ImportApi.CompleteRequest(id, trustBinlog, allowUnpersistedReadOnly),
+                                    getTimeout())));
         }
 
         @Override

@@ -53,7 +53,7 @@ final class ImportText {
                                         .formatted(status.id()));
             case FOLLOWING ->
                 text.add(
-                        "Run 'quorate import complete %s --wait', and set super_read_only on the source while it waits."
+                        "Run 'quorate import complete %s --wait', and SET PERSIST super_read_only = ON on the source while it waits. Without --trust-binlog it then compares every row, which takes about as long as the verification."
                                 .formatted(status.id()));
             default -> {}
         }

@@ -42,6 +42,7 @@ public final class SourceConnection implements AutoCloseable {
 
     private static final Logger LOG = LoggerFactory.getLogger(SourceConnection.class);
     private static final int TRANSACTION_TIMEOUT_SECONDS = 5;
+    private static final int LOCK_WAIT_TIMEOUT = 1205;
     private static final Pattern OWNED_GTID = Pattern.compile("\\d+#\\d+");
     private static final int LARGE_ROW_BYTES = 256 << 10;
     /** Bounds the memory of the process: only one connection at a time reads large rows. */
@@ -56,6 +57,10 @@ public final class SourceConnection implements AutoCloseable {
 
     private final SourceOptions source;
     private final Connection connection;
+
+    public enum LockMode {
+        READ
+    }
 
     private interface RowHandler {
         void handleRow(ResultSet row) throws SQLException;
@@ -160,14 +165,30 @@ public final class SourceConnection implements AutoCloseable {
         runStatement("ROLLBACK", _ -> {});
     }
 
-    /** Makes writes to {@code table} wait until {@link #unlockTable}, or for a few seconds if this process stalls. */
-    public void lockTable(SourceTable table) {
+    /** Makes the source close this connection, and so release its locks, a few seconds after this process stalls. */
+    public void limitIdleTime() {
         runStatement("SET wait_timeout = " + TRANSACTION_TIMEOUT_SECONDS, _ -> {});
-        runStatement("LOCK TABLES " + table.getQuotedName() + " READ", _ -> {});
     }
 
-    /** Fails if the lock has ended early. */
-    public void unlockTable() {
+    /** Waits until no other transaction that has written to {@code tables} is open. Returns false after 2 s. */
+    public boolean tryLockTables(List<SourceTable> tables, LockMode mode) {
+        try {
+            runStatement(
+                    tables.stream()
+                            .map(table -> table.getQuotedName() + " " + mode)
+                            .collect(joining(", ", "LOCK TABLES ", "")),
+                    _ -> {});
+            return true;
+        } catch (SourceUnavailableException e) {
+            if (e.getCause() instanceof SQLException cause && cause.getErrorCode() == LOCK_WAIT_TIMEOUT) {
+                return false;
+            }
+            throw e;
+        }
+    }
+
+    /** Fails if the locks have ended early. */
+    public void unlockTables() {
         runStatement("UNLOCK TABLES", _ -> {});
     }
 

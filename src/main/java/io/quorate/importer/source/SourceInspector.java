@@ -40,9 +40,6 @@ public final class SourceInspector {
             Map.entry("binlog_row_value_options", ""),
             Map.entry("binlog_order_commits", "ON"),
             Map.entry("log_replica_updates", "ON"));
-    private static final int REPLICA_IO_RUNNING_COLUMN = 10;
-    private static final int REPLICA_SQL_RUNNING_COLUMN = 11;
-    private static final int RETRIEVED_GTIDS_COLUMN = 51;
 
     /** An import's record has this text if its source had a filter at the start, so it must not change. */
     private static final String FILTER_WARNING =
@@ -71,6 +68,7 @@ public final class SourceInspector {
     public SourceSchema readSchema(ImportApi.StartRequest request, int maxIndexCount) {
         checkSettings();
         checkPrivileges();
+        findCompletionObstacle().ifPresent(problems::add);
         String gtids = connection.readExecutedGtids().toString();
         String collationName = listSchemaRows("DEFAULT_COLLATION_NAME", "SCHEMATA", "SCHEMA_NAME").stream()
                 .map(List::getFirst)
@@ -143,52 +141,11 @@ public final class SourceInspector {
         return tables;
     }
 
-    /** Returns why the data of the source can still change, if it can. */
-    public Optional<String> findWriteAccess() {
-        if (!getVariable("super_read_only").equals("ON")) {
-            return Optional.of(
-                    "the source is not read-only: super_read_only=OFF; run SET GLOBAL super_read_only = ON there");
-        }
-        return connection.queryRows("SHOW REPLICA STATUS").stream()
-                .flatMap(channel -> findReplication(channel).stream())
-                .findFirst()
-                .or(this::findGroupReplication);
-    }
-
-    private Optional<String> findReplication(List<String> channel) {
-        if (!channel.get(REPLICA_IO_RUNNING_COLUMN).equals("No")
-                || !channel.get(REPLICA_SQL_RUNNING_COLUMN).equals("No")) {
-            return Optional.of(
-                    "the source is a running replica; make its primary read-only, let it catch up, and run STOP REPLICA");
-        }
-        return findUnappliedGtids(channel.get(RETRIEVED_GTIDS_COLUMN));
-    }
-
-    /** SHOW REPLICA STATUS omits the channels of Group Replication. */
-    private Optional<String> findGroupReplication() {
-        if (getVariable("group_replication_group_name").isEmpty()) {
-            return Optional.empty();
-        }
-        List<List<String>> channels = connection.queryRows("""
-                SELECT RECEIVED_TRANSACTION_SET FROM performance_schema.replication_connection_status
-                WHERE CHANNEL_NAME = 'group_replication_applier'""");
-        boolean isMember = !connection.queryRows("""
-                SELECT 1 FROM performance_schema.replication_group_members
-                WHERE MEMBER_ID = @@server_uuid AND MEMBER_STATE <> 'OFFLINE'""").isEmpty();
-        return isMember
-                ? Optional.of("the source is a member of a replication group; make the group's primary read-only,"
-                        + " let the source catch up, and run STOP GROUP_REPLICATION on the source")
-                : channels.stream()
-                        .flatMap(channel -> findUnappliedGtids(channel.getFirst()).stream())
-                        .findFirst();
-    }
-
-    private Optional<String> findUnappliedGtids(String receivedGtids) {
-        return Optional.of(connection.subtractGtids(
-                        receivedGtids, connection.readExecutedGtids().toString()))
-                .filter(gtids -> !gtids.isEmpty())
-                .map(gtids -> "the source has received transactions that it has not applied: gtids=" + gtids
-                        + "; start its replication, let it catch up, and stop it again");
+    /** Returns what the operator must correct before the completion, and cannot once the source is read-only. */
+    public Optional<String> findCompletionObstacle() {
+        return privileges.contains("LOCK TABLES")
+                ? Optional.empty()
+                : Optional.of("the source account lacks the privilege LOCK TABLES");
     }
 
     private static Map<String, String> formatDefinitions(List<SourceTable> tables) {
@@ -314,9 +271,7 @@ public final class SourceInspector {
             return errors;
         }
         SourceTable table = new SourceTable(database, statement);
-        if (table.isKeyless() && !privileges.contains("LOCK TABLES")) {
-            errors.add("without a key it needs the privilege LOCK TABLES");
-        }
+
         for (Column column : table.getColumns()) {
             if (column.type().collation().getCharacterSet() == CharacterSet.UTF8MB4
                     && column.type().enumValues().stream().anyMatch(label -> label.contains("?"))) {

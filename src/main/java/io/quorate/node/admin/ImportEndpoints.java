@@ -20,8 +20,7 @@ public final class ImportEndpoints {
                 ImportApi.THROTTLE, request -> runOnPrimary(commits, epoch -> imports.throttleImport(epoch, request)));
         routes.addEndpoint(
                 ImportApi.VERIFY, request -> runOnPrimary(commits, epoch -> imports.verifyImport(epoch, request.id())));
-        routes.addEndpoint(
-                ImportApi.COMPLETE, request -> runOnPrimary(commits, _ -> imports.completeImport(request.id())));
+        routes.addEndpoint(ImportApi.COMPLETE, request -> runOnPrimary(commits, _ -> imports.completeImport(request)));
         routes.addEndpoint(
                 ImportApi.CANCEL, request -> runOnPrimary(commits, epoch -> imports.cancelImport(epoch, request.id())));
     }

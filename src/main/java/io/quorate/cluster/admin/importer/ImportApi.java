@@ -17,9 +17,9 @@ public final class ImportApi {
     public static final Endpoint<ImportId, ImportStatus> VERIFY =
             Endpoint.ofCommand("import/verify", ImportId.class, ImportStatus.class);
 
-    /** Has no effect until the import follows a reachable source. */
-    public static final Endpoint<ImportId, ImportStatus> COMPLETE =
-            Endpoint.ofCommand("import/complete", ImportId.class, ImportStatus.class);
+    /** Has no effect until the import follows a reachable source. A long completion continues after the response. */
+    public static final Endpoint<CompleteRequest, ImportStatus> COMPLETE =
+            Endpoint.ofCommand("import/complete", CompleteRequest.class, ImportStatus.class);
 
     public static final Endpoint<ImportId, ImportStatus> CANCEL =
             Endpoint.ofCommand("import/cancel", ImportId.class, ImportStatus.class);
@@ -42,6 +42,14 @@ public final class ImportApi {
             long maxRowsPerSecond) {}
 
     public record ThrottleRequest(String id, long maxRowsPerSecond) {}
+
+    /**
+     * The completion of an import.
+     *
+     * @param trustBinlog whether only the rows that the binary log has changed since the verification are compared
+     * @param allowUnpersistedReadOnly whether the source may take writes again after its next restart
+     */
+    public record CompleteRequest(String id, boolean trustBinlog, boolean allowUnpersistedReadOnly) {}
 
     public record ImportId(String id) {}
 
