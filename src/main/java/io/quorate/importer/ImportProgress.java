@@ -1,6 +1,7 @@
 package io.quorate.importer;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import io.quorate.cluster.admin.importer.ImportStatus.State;
 import io.quorate.importer.source.SourceSchema;
 import java.util.Collection;
@@ -16,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param state never {@link State#FAILED}, so that a failed import can resume
  * @param snapshots the GTID set at which each table without a key was copied
- * @param serverUuid the {@code server_uuid} of the source in the last run; absent before group version 3
+ * @param historyId identifies the server and its history in the last run, and is only compared. Release 0.2.0 stores
+ *     just the {@code server_uuid}, and earlier ones nothing.
  */
 record ImportProgress(
         State state,
@@ -25,7 +27,9 @@ record ImportProgress(
         Scan copy,
         Map<String, String> snapshots,
         Verification verification,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String serverUuid) {
+
+        @JsonProperty("server_uuid") @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+        String historyId) {
     /** The applied transactions, and the number of applied changes of each large one that is unfinished. */
     record Position(String gtids, Map<String, Long> partialChangeCounts) {}
 
@@ -75,25 +79,25 @@ record ImportProgress(
     ImportProgress withScan(Scan scan) {
         return checksChanges()
                 ? withVerification(new Verification(scan, verification.gtids, verification.changedKeylessTables))
-                : new ImportProgress(state, error, position, scan, snapshots, verification, serverUuid);
+                : new ImportProgress(state, error, position, scan, snapshots, verification, historyId);
     }
 
     ImportProgress withState(State newState) {
-        return new ImportProgress(newState, error, position, copy, snapshots, verification, serverUuid);
+        return new ImportProgress(newState, error, position, copy, snapshots, verification, historyId);
     }
 
     ImportProgress withError(@Nullable String newError) {
-        return new ImportProgress(state, newError, position, copy, snapshots, verification, serverUuid);
+        return new ImportProgress(state, newError, position, copy, snapshots, verification, historyId);
     }
 
     ImportProgress withPosition(Position newPosition) {
-        return new ImportProgress(state, error, newPosition, copy, snapshots, verification, serverUuid);
+        return new ImportProgress(state, error, newPosition, copy, snapshots, verification, historyId);
     }
 
     ImportProgress withSnapshot(String table, String gtids) {
         Map<String, String> newSnapshots = new TreeMap<>(snapshots);
         newSnapshots.put(table, gtids);
-        return new ImportProgress(state, error, position, copy, newSnapshots, verification, serverUuid);
+        return new ImportProgress(state, error, position, copy, newSnapshots, verification, historyId);
     }
 
     ImportProgress withCheckedChanges(String gtids, Collection<String> keylessTables) {
@@ -106,14 +110,14 @@ record ImportProgress(
         return withState(State.VERIFYING).withVerification(new Verification(Scan.START, position.gtids, List.of()));
     }
 
-    /** Restarts the verification if it compared another server, whose rows can differ at the same GTIDs. */
-    ImportProgress withServer(String newServerUuid) {
+    /** Restarts the verification if it compared another history, whose rows can differ at the same GTIDs. */
+    ImportProgress withHistory(String newHistoryId) {
         ImportProgress changed =
-                new ImportProgress(state, error, position, copy, snapshots, verification, newServerUuid);
-        return checksChanges() && !newServerUuid.equals(serverUuid) ? changed.startVerification() : changed;
+                new ImportProgress(state, error, position, copy, snapshots, verification, newHistoryId);
+        return checksChanges() && !newHistoryId.equals(historyId) ? changed.startVerification() : changed;
     }
 
     private ImportProgress withVerification(Verification newVerification) {
-        return new ImportProgress(state, error, position, copy, snapshots, newVerification, serverUuid);
+        return new ImportProgress(state, error, position, copy, snapshots, newVerification, historyId);
     }
 }

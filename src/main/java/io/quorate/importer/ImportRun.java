@@ -65,7 +65,7 @@ final class ImportRun {
     private void advanceStates() {
         SourceConnection connection = openConnection();
         checkSource(connection);
-        recordServer();
+        recordHistory();
         isConnected = true;
         scope.startLoop("commit", COMMIT_INTERVAL, () -> writer.runAtomically(writer::submitEntry));
         new KeylessTables(context).copyTables();
@@ -119,9 +119,9 @@ final class ImportRun {
     }
 
     /** A completion reads the applied state, so a restarted verification must be applied before this run is active. */
-    private void recordServer() {
+    private void recordHistory() {
         writer.updateProgress(
-                progress -> progress.withServer(context.connector().getServerUuid()));
+                progress -> progress.withHistory(context.connector().getHistoryId()));
         writer.waitUntilApplied();
     }
 

@@ -104,6 +104,34 @@ class ImportCompletionIT {
         assertThat(app.completeImport(SOURCE).assertExitCode(1).stdout()).contains("(id=2) of table app.items differs");
     }
 
+    /** A restart hides a restored disk, a crash that lost transactions, and a change while the server was offline. */
+    @Test
+    void verifiesAgainAfterRestartOfSource() throws Exception {
+        startAndFollow();
+        executeOn(SOURCE, "SET sql_log_bin = 0", "DELETE FROM app.items WHERE id = 2");
+        SOURCE.killAndRestart();
+
+        assertThat(app.completeImport(SOURCE, "--trust-binlog")
+                        .assertExitCode(1)
+                        .stdout())
+                .contains("(id=2) of table app.items is not on the source");
+    }
+
+    @Test
+    void verifiesAgainAfterSourceReusedGtids() throws Exception {
+        executeOn(SOURCE, "RESET BINARY LOGS AND GTIDS");
+        startAndFollow();
+        executeOn(SOURCE, "INSERT INTO app.items VALUES (3, 3)");
+        app.runCommand("verify").assertExitCode(0);
+        TestImport.runWhileDisconnected(
+                SOURCE, () -> executeOn(SOURCE, "RESET BINARY LOGS AND GTIDS", "INSERT INTO app.items VALUES (4, 4)"));
+
+        assertThat(app.completeImport(SOURCE, "--trust-binlog")
+                        .assertExitCode(1)
+                        .stdout())
+                .contains("(id=4) of table app.items is only on the source");
+    }
+
     @Test
     void detectsWritablePeriodDuringComparison() throws Exception {
         SourceOptions options = new SourceOptions(

@@ -10,7 +10,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.quorate.cluster.Address;
 import io.quorate.cluster.admin.importer.SourceOptions;
@@ -457,7 +456,7 @@ class ImportFailureIT {
     @CsvSource({"TABLE_MAP, OFF, fails its checksum", "PAYLOAD, ON, fails its checksum", "GTID, OFF, lacks executed"})
     void stopsAtDamagedBinaryLog(String eventType, String compression, String expectedCause) throws Exception {
         startAndFollow();
-        runWhileDisconnected(() -> {
+        TestImport.runWhileDisconnected(SOURCE, () -> {
             try (Connection source = SOURCE.openConnection()) {
                 executeSql(
                         source,
@@ -751,32 +750,7 @@ class ImportFailureIT {
     }
 
     private static void executeWhileDisconnected(String... statements) throws Exception {
-        runWhileDisconnected(() -> executeOn(SOURCE, statements));
-    }
-
-    private interface SourceAction {
-        void run() throws Exception;
-    }
-
-    /** The import reconnects by itself, because {@code start} would compare every row again. */
-    private static void runWhileDisconnected(SourceAction action) throws Exception {
-        try (Connection source = SOURCE.openConnection()) {
-            executeSql(source, "SET sql_log_bin = 0", "ALTER USER importer ACCOUNT LOCK");
-            try {
-                ClusterFixture.waitUntil("the import is disconnected", () -> {
-                    List<String> ids = queryColumn(
-                            source, "SELECT ID FROM information_schema.PROCESSLIST WHERE USER = 'importer'");
-                    // A connection may have ended meanwhile.
-                    ids.forEach(id -> {
-                        var _ = catchThrowable(() -> executeSql(source, "KILL " + id));
-                    });
-                    return ids.isEmpty();
-                });
-                action.run();
-            } finally {
-                executeSql(source, "ALTER USER importer ACCOUNT UNLOCK");
-            }
-        }
+        TestImport.runWhileDisconnected(SOURCE, () -> executeOn(SOURCE, statements));
     }
 
     private static String readOutput(CommandResult result) {

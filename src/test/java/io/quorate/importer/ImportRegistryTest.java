@@ -17,12 +17,15 @@ import io.quorate.store.payload.CatalogEntry;
 import io.quorate.store.payload.PayloadKind;
 import io.quorate.store.payload.WriteEntryBuilder;
 import io.quorate.testing.FormatAssertions;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ImportRegistryTest {
     private static final String STATEMENT = "CREATE TABLE items (id INT PRIMARY KEY)";
@@ -78,6 +81,21 @@ class ImportRegistryTest {
 
         assertThat(loadRegistry().getImport("i1").settings().sealedSource()).isEmpty();
         store.getImportTargets().checkWriteAccess("app");
+    }
+
+    /** Nodes of two releases must store the same bytes for an entry. */
+    @ParameterizedTest
+    @ValueSource(strings = {"", ",\"server_uuid\":\"aaaaaaaa-aaaa-aaaa-aaaa-aaaaaaaaaaaa\""})
+    void keepsProgressOfEarlierReleaseAndVerifiesItAgain(String lastProperty) {
+        String scan = "{\"table_index\":1,\"last_key_values\":null,\"row_count\":2}";
+        byte[] record = """
+                \1{"state":"following","error":null,"position":{"gtids":"","partial_change_counts":{}},"copy":%s,\
+                "snapshots":{},"verification":{"scan":%1$s,"gtids":"","changed_keyless_tables":[]}%s}""".formatted(scan, lastProperty).getBytes(StandardCharsets.UTF_8);
+
+        ImportProgress progress = ImportEntry.decodeRecord(record, ImportProgress.class);
+
+        assertThat(ImportEntry.encodeRecord(progress)).isEqualTo(record);
+        assertThat(progress.withHistory("other").state()).isEqualTo(ImportStatus.State.VERIFYING);
     }
 
     @Test

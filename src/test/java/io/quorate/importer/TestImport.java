@@ -4,6 +4,7 @@ import static io.quorate.testing.SqlAssertions.executeSql;
 import static io.quorate.testing.SqlAssertions.queryColumn;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assertions.assertIterableEquals;
 
 import io.quorate.schema.SqlQuoting;
@@ -40,6 +41,31 @@ record TestImport(ClusterFixture cluster, String database) {
     static void executeOn(MysqlServer source, String... statements) throws SQLException {
         try (Connection connection = source.openConnection()) {
             executeSql(connection, statements);
+        }
+    }
+
+    interface SourceAction {
+        void run() throws Exception;
+    }
+
+    /** The import reconnects by itself, because {@code start} would compare every row again. */
+    static void runWhileDisconnected(MysqlServer server, SourceAction action) throws Exception {
+        try (Connection source = server.openConnection()) {
+            executeSql(source, "SET sql_log_bin = 0", "ALTER USER importer ACCOUNT LOCK");
+            try {
+                ClusterFixture.waitUntil("the import is disconnected", () -> {
+                    List<String> ids = queryColumn(
+                            source, "SELECT ID FROM information_schema.PROCESSLIST WHERE USER = 'importer'");
+                    // A connection may have ended meanwhile.
+                    ids.forEach(id -> {
+                        var _ = catchThrowable(() -> executeSql(source, "KILL " + id));
+                    });
+                    return ids.isEmpty();
+                });
+                action.run();
+            } finally {
+                executeSql(source, "ALTER USER importer ACCOUNT UNLOCK");
+            }
         }
     }
 

@@ -92,8 +92,17 @@ public final class SourceConnection implements AutoCloseable {
         }
     }
 
-    String readServerUuid() {
-        return queryValue("SELECT @@GLOBAL.server_uuid");
+    /**
+     * Returns a value that changes whenever the same GTIDs can stand for other rows: at a failover, at a restart, which can
+     * follow a crash or a restore, and at a RESET, which can reset the GTIDs. MySQL derives Uptime from the time of the
+     * statement, so the difference is exact.
+     */
+    String readHistoryId() {
+        String startedServer = queryValue("""
+                SELECT CONCAT('server_uuid=', @@GLOBAL.server_uuid, ' start_time=', UNIX_TIMESTAMP() - CAST(VARIABLE_VALUE AS SIGNED))
+                FROM performance_schema.global_status WHERE VARIABLE_NAME = 'Uptime'""");
+        return startedServer + " reset_count="
+                + queryRows("SHOW GLOBAL STATUS LIKE 'Com_reset'").getFirst().get(1);
     }
 
     public GtidSet readExecutedGtids() {

@@ -6,20 +6,20 @@ import io.quorate.cluster.admin.importer.SourceOptions;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
-/** Opens SQL connections that all reach the same server, although its address can move to another. Thread-safe. */
+/** Opens SQL connections that all reach one history of one server, although its address can move to another. Thread-safe. */
 public final class SourceConnector {
     private final SourceOptions source;
-    private @Nullable String serverUuid;
+    private @Nullable String historyId;
 
     public SourceConnector(SourceOptions source) {
         this.source = source;
     }
 
-    /** Throws {@link SourceUnavailableException} if the server is not that of the first connection. */
+    /** Throws {@link SourceUnavailableException} if the history id is not that of the first connection. */
     public SourceConnection openConnection(Duration responseTimeout) {
         SourceConnection connection = new SourceConnection(source, responseTimeout);
         try {
-            checkServerUuid(connection.readServerUuid());
+            checkHistoryId(connection.readHistoryId());
             return connection;
         } catch (RuntimeException e) {
             connection.close();
@@ -28,16 +28,17 @@ public final class SourceConnector {
     }
 
     /** Call it after {@link #openConnection}. */
-    public synchronized String getServerUuid() {
-        return requireNonNull(serverUuid);
+    public synchronized String getHistoryId() {
+        return requireNonNull(historyId);
     }
 
-    private synchronized void checkServerUuid(String actualUuid) {
-        if (serverUuid == null) {
-            serverUuid = actualUuid;
-        } else if (!serverUuid.equals(actualUuid)) {
-            throw new SourceUnavailableException("the source %s is now another server: server_uuid=%s, expected=%s"
-                    .formatted(source, actualUuid, serverUuid));
+    private synchronized void checkHistoryId(String actualId) {
+        if (historyId == null) {
+            historyId = actualId;
+        } else if (!historyId.equals(actualId)) {
+            throw new SourceUnavailableException(
+                    "the source %s has failed over, restarted or run RESET: %s, expected %s"
+                            .formatted(source, actualId, historyId));
         }
     }
 }

@@ -185,9 +185,8 @@ public final class SourceInspector {
         }
         for (String name : List.of("sync_binlog", "innodb_flush_log_at_trx_commit")) {
             if (!getVariable(name).equals("1")) {
-                warnings.add(
-                        "the source has %s=%s and can lose transactions in a crash; run 'quorate import verify' after one"
-                                .formatted(name, getVariable(name)));
+                warnings.add("the source has %s=%s and can lose transactions in a crash, which stops the import"
+                        .formatted(name, getVariable(name)));
             }
         }
     }
