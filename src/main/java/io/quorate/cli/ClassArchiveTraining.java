@@ -73,7 +73,7 @@ public final class ClassArchiveTraining {
     private static Node startNode(LocalCluster cluster, NodeConfig node) {
         return Node.start(new NodeOptions(
                 node,
-                cluster.getConfig().getGroup(node.group()),
+                cluster.getConfig(),
                 cluster.getCredentials(),
                 MemoryProfile.SMALL,
                 new NodeMemory(NodeMemory.MIN_BUDGET_BYTES),

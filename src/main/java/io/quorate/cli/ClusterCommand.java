@@ -62,7 +62,7 @@ public abstract class ClusterCommand extends BaseCommand implements Callable<Int
 
     protected final synchronized ClusterClient getClient() {
         if (client == null) {
-            client = new ClusterClient(Credentials.read(getCluster()), getCluster()::groups);
+            client = new ClusterClient(Credentials.read(getCluster()));
         }
         return client;
     }

@@ -8,6 +8,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
 import org.snakeyaml.engine.v2.api.Dump;
 import org.snakeyaml.engine.v2.api.DumpSettings;
 import org.snakeyaml.engine.v2.api.LoadSettings;
@@ -31,10 +33,21 @@ public final class ClusterFile {
                     "cluster file " + file + (Files.exists(file) ? " is not a regular file" : " does not exist"));
         }
         try (InputStream input = Files.newInputStream(file)) {
-            Node document = new Compose(LoadSettings.builder().build())
-                    .composeInputStream(input)
+            return new ClusterFileParser(file)
+                    .parseCluster(composeDocument(file, composer -> composer.composeInputStream(input)));
+        } catch (IOException e) {
+            throw OperationException.ofFailure("cannot read cluster file " + file, e);
+        }
+    }
+
+    static Node composeDocument(Path file, String text) {
+        return composeDocument(file, composer -> composer.composeString(text));
+    }
+
+    private static Node composeDocument(Path file, Function<Compose, Optional<Node>> source) {
+        try {
+            return source.apply(new Compose(LoadSettings.builder().build()))
                     .orElseThrow(() -> YamlMapping.createError(file, 1, "the file is empty, expected 'groups'"));
-            return new ClusterFileParser(file).parseCluster(document);
         } catch (MarkedYamlEngineException e) {
             String context = e.getContextMark().isEmpty()
                     ? ""
@@ -43,8 +56,6 @@ public final class ClusterFile {
                     file, YamlMapping.toLine(e.getProblemMark()), "invalid YAML: " + e.getProblem() + context);
         } catch (YamlEngineException e) {
             throw OperationException.ofInvalidInput(file + " is not YAML text in UTF-8: " + e.getMessage());
-        } catch (IOException e) {
-            throw OperationException.ofFailure("cannot read cluster file " + file, e);
         }
     }
 
@@ -89,6 +100,9 @@ public final class ClusterFile {
     private static Map<String, Object> describeGroup(Path file, GroupConfig group) {
         Map<String, Object> fields = new LinkedHashMap<>();
         fields.put("name", group.name());
+        if (group.generation() != null) {
+            fields.put("generation", group.generation().toString());
+        }
         fields.put("nodes", describeProcesses(file, group.nodes()));
         return fields;
     }

@@ -20,7 +20,7 @@ final class ClusterFileParser {
             "groups",
             "routers",
             "coordinators");
-    private static final List<String> GROUP_KEYS = List.of("name", "nodes");
+    private static final List<String> GROUP_KEYS = List.of("name", "generation", "nodes");
     private static final List<String> NODE_KEYS =
             List.of("id", "zone", "peer_address", "sql_address", "http_address", "data_directory");
     private static final List<String> ROUTER_KEYS =
@@ -89,7 +89,8 @@ final class ClusterFileParser {
         if (nodes.isEmpty()) {
             throw group.createError("name", "group '" + name + "' has no items under 'nodes'");
         }
-        return new GroupConfig(name, nodes);
+        return new GroupConfig(
+                name, nodes, group.findValue("generation", GenerationId::parse).orElse(null));
     }
 
     private NodeConfig parseNode(String group, YamlMapping node) {

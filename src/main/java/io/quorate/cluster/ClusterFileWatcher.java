@@ -3,7 +3,7 @@ package io.quorate.cluster;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Follows edits of the cluster file, so that a running process learns of added groups. Thread-safe. */
+/** Follows edits of the cluster file, so that a running process learns of added groups and new generations. Thread-safe. */
 public final class ClusterFileWatcher {
     private static final Logger LOG = LoggerFactory.getLogger(ClusterFileWatcher.class);
 

@@ -37,7 +37,7 @@ public final class Coordinator implements AutoCloseable {
     public Coordinator(
             ClusterConfig cluster, Credentials credentials, CoordinatorConfig config, TableResolver tableResolver) {
         ClusterFileWatcher clusterFile = new ClusterFileWatcher(cluster);
-        client = new ClusterClient(credentials, () -> clusterFile.readConfig().groups());
+        client = new ClusterClient(credentials);
         tls = TlsContexts.open(credentials, config);
         FleetMonitor monitor = new FleetMonitor(clusterFile, client);
         store = new SqlRolloutStore(clusterFile, client, credentials);

@@ -90,10 +90,6 @@ public record MigrationPlan(
                 && (mayDamageTable() || usesRowNumbers() || new TableChange(source, target).printsDoubles());
     }
 
-    public boolean changesDefinition() {
-        return !source.equals(target);
-    }
-
     /** How much work a change needs. */
     public enum Method {
         /** Only the catalog changes. */

@@ -23,14 +23,13 @@ import io.quorate.node.admin.AdminService;
 import io.quorate.node.admin.DrainMarker;
 import io.quorate.node.admin.ImportEndpoints;
 import io.quorate.node.admin.RecoveryEndpoints;
-import io.quorate.node.admin.SuccessorMonitor;
 import io.quorate.node.admin.TrafficMonitor;
-import io.quorate.node.admin.UsageMarker;
 import io.quorate.node.check.CheckContext;
 import io.quorate.node.check.CheckService;
 import io.quorate.node.disk.DiskManager;
 import io.quorate.node.disk.DiskMeter;
 import io.quorate.node.disk.WriteSizeEstimator;
+import io.quorate.node.identity.IdentityMonitor;
 import io.quorate.node.migration.MigrationService;
 import io.quorate.node.peer.PeerNetwork;
 import io.quorate.node.replica.ApplyLoop;
@@ -91,7 +90,6 @@ public final class Node implements AutoCloseable {
     private final DiskSpace diskSpace = new DiskSpace();
     private final DiskMeter diskMeter;
     private final DrainMarker drainMarker;
-    private final UsageMarker usageMarker;
     private final NodeStorage storage;
     private final Store store;
     private final TlsContexts tls;
@@ -116,7 +114,6 @@ public final class Node implements AutoCloseable {
         }
 
         drainMarker = new DrainMarker(options.config().dataDirectory());
-        usageMarker = new UsageMarker(options.config().dataDirectory());
         NodeConfig config = options.config();
         DataDirectory directory = options.getDataDirectory();
         StorageOwner owner = new StorageOwner(options.credentials().clusterId(), config.id());
@@ -188,7 +185,7 @@ public final class Node implements AutoCloseable {
         // The engine submits DDL to the migration service, which holds the engine's writes once both have started.
         MigrationService migrations = createMigrationService(createdEngine::join);
         builds.complete(migrations.getBuilds());
-        migrations.registerEndpoints(routes, usageMarker::recordUse);
+        migrations.registerEndpoints(routes);
         SqlEngine engine = createSqlEngine(migrations.getDdlService());
         createdEngine.complete(engine);
 
@@ -214,8 +211,16 @@ public final class Node implements AutoCloseable {
         driver.getWriteAdmission()
                 .setTableBytesEstimator(
                         new WriteSizeEstimator(store::getCatalog, migrations::findQueueHead)::estimateTableBytes);
-        usageMarker.trackChanges(engine, routes);
-        long initialEpoch = storage.getLogFiles().getRecoveredState().state().epoch();
+        IdentityMonitor identity = resources.register(new IdentityMonitor(
+                options.cluster(),
+                options.config(),
+                new IdentityMonitor.Dependencies(
+                        options.credentials(),
+                        store,
+                        driver.getReplica(),
+                        driver.getCommitService(),
+                        storage.getLogFiles()::getGroupId)));
+        identity.start();
         startReplication(engine);
         resources.register(disk).start();
         resources.register(checks).startTasks(migrations::isBuildRunning);
@@ -223,11 +228,8 @@ public final class Node implements AutoCloseable {
                 "move keyspaces", KEYSPACE_MOVE_INTERVAL, new KeyspaceMover(store, applyLoop)::runRound));
         migrations.start();
         resources.register(imports);
-        AdminService.Dependencies adminDependencies = createAdminDependencies(checks, migrations, disk, imports);
-        resources.register(
-                SuccessorMonitor.start(options.group(), options.credentials(), adminDependencies, initialEpoch));
-        startSqlListener(engine, accounts, routes);
-        startAdminServer(routes, checks, adminDependencies);
+        startSqlListener(engine, accounts, identity, routes);
+        startAdminServer(routes, checks, createAdminDependencies(checks, migrations, disk, imports, identity));
         if (options.memoryProfile() == MemoryProfile.STANDARD) {
             WarmUpTask warmUp = resources.register(new WarmUpTask(
                     options.getDataDirectory().getWarmUpDirectory(),
@@ -272,9 +274,18 @@ public final class Node implements AutoCloseable {
         return engine;
     }
 
-    private void startSqlListener(SqlEngine engine, AccountRegistry accounts, HttpRoutes routes) {
+    private void startSqlListener(
+            SqlEngine engine, AccountRegistry accounts, IdentityMonitor identity, HttpRoutes routes) {
         SqlListener.Backend backend = new SqlListener.Backend(
-                engine, driver.getCommitService(), driver.getReplica(), store, accounts, pacer, traffic, drainMarker);
+                engine,
+                driver.getCommitService(),
+                driver.getReplica(),
+                store,
+                accounts,
+                pacer,
+                traffic,
+                drainMarker,
+                identity::getRelayIdentity);
         SqlListener listener = resources.register(
                 new SqlListener(backend, options.credentials(), options.getSqlThreadCount(), registry));
         listener.bindAddress(options.config().sqlAddress(), options.config().group(), tls);
@@ -297,7 +308,11 @@ public final class Node implements AutoCloseable {
     }
 
     private AdminService.Dependencies createAdminDependencies(
-            CheckService checks, MigrationService migrations, DiskManager disk, ImportService imports) {
+            CheckService checks,
+            MigrationService migrations,
+            DiskManager disk,
+            ImportService imports,
+            IdentityMonitor identity) {
         FaultInjection faults = options.faultInjectionEnabled() ? driver.getFaultInjection() : null;
         return new AdminService.Dependencies(
                 options.config(),
@@ -307,9 +322,14 @@ public final class Node implements AutoCloseable {
                 tls,
                 traffic,
                 drainMarker,
-                usageMarker,
+                identity,
                 events::listEvents,
-                () -> Stream.of(checks.listAlerts(), disk.listAlerts(), migrations.listAlerts(), imports.listAlerts())
+                () -> Stream.of(
+                                identity.listAlerts(),
+                                checks.listAlerts(),
+                                disk.listAlerts(),
+                                migrations.listAlerts(),
+                                imports.listAlerts())
                         .flatMap(List::stream)
                         .toList(),
                 diskSpace,
@@ -319,7 +339,7 @@ public final class Node implements AutoCloseable {
 
     private void startAdminServer(HttpRoutes routes, CheckService checks, AdminService.Dependencies dependencies) {
         AdminService.registerRoutes(routes, registry, dependencies);
-        RecoveryEndpoints.registerRoutes(routes, options.group(), driver.getReplica(), snapshotServer, checks);
+        RecoveryEndpoints.registerRoutes(routes, options.getGroup(), driver.getReplica(), snapshotServer, checks);
         resources.register(HttpServer.start(options.config().httpAddress(), tls, routes));
     }
 

@@ -1,6 +1,7 @@
 package io.quorate.node;
 
 import io.quorate.cluster.ByteSize;
+import io.quorate.cluster.ClusterConfig;
 import io.quorate.cluster.GroupConfig;
 import io.quorate.cluster.MemoryProfile;
 import io.quorate.cluster.NodeConfig;
@@ -13,13 +14,17 @@ import org.jspecify.annotations.Nullable;
 /** What a node is started with. */
 public record NodeOptions(
         NodeConfig config,
-        GroupConfig group,
+        ClusterConfig cluster,
         Credentials credentials,
         MemoryProfile memoryProfile,
         NodeMemory memory,
         @Nullable ByteSize logRetention,
         boolean faultInjectionEnabled) {
     private static final int LOCAL_GROUP_SIZE = 5;
+
+    GroupConfig getGroup() {
+        return cluster.getGroup(config.group());
+    }
 
     /** Returns the most event loops that the SQL listener uses. On loopback, the whole group shares the host. */
     int getSqlThreadCount() {

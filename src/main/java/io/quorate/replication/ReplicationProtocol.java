@@ -95,8 +95,8 @@ public interface ReplicationProtocol {
     /** If no sufficient set is reachable, makes this node the only voter of a {@link Succession successor group}. */
     void recoverGroup(RecoveryRequest request, Consumer<OperationResult> callback);
 
-    /** Retires this node in favor of the group of {@code successorMember}, unless a recovery has ended {@code groupId}. */
-    void retireFromGroup(long groupId, NodeId successorMember);
+    /** Replaces the previous selection. It takes effect at once, and is not durable. */
+    void setGroupSelection(GroupSelection selection);
 
     /** Returns the membership under which the next entry would commit. */
     Membership getMembership();

@@ -41,6 +41,11 @@ public final class Succession {
                 .toList());
     }
 
+    /** Returns whether {@code epoch} is the one that a new group or a successor has before its first promotion. */
+    public static boolean isFirstEpoch(long epoch) {
+        return epoch % EPOCH_RANGE_SIZE == 0;
+    }
+
     /** Returns whether a group in {@code epoch} succeeds another group in {@code otherEpoch}. */
     public static boolean isSuccessor(long epoch, long otherEpoch) {
         return epoch / EPOCH_RANGE_SIZE > otherEpoch / EPOCH_RANGE_SIZE;

@@ -8,7 +8,7 @@ import java.util.List;
  * file, because routers that run at the same time may have started with different files.
  */
 final class ConnectionIdRanges {
-    /** The ranges below belong to nodes, to routers of earlier releases, and to those that find no free slot. */
+    /** The ranges below belong to nodes, and to routers that find no free slot. */
     private static final int FIRST_RANGE = 94;
 
     /** A prime, at which the last range is 2,047. */

@@ -39,7 +39,7 @@ final class GroupDirectory {
                 ErrorCode.ACCESS_DENIED, "Access denied: " + cause + "; connect with the user name USER@GROUP");
     }
 
-    /** Reads the cluster file again if it has changed, so that an added group needs no restart. */
+    /** Reads the cluster file again if it has changed, so that an added group or a new generation needs no restart. */
     void reloadClusterFile() {
         ClusterConfig current = clusterFile.readConfig();
         if (!current.equals(cluster)) {
@@ -54,8 +54,8 @@ final class GroupDirectory {
     }
 
     private GroupMonitor startMonitor(GroupConfig group) {
-        GroupMonitor monitor = new GroupMonitor(group.name(), router, monitorLoops.next());
-        monitor.start(group, () -> cluster.groups());
+        GroupMonitor monitor = new GroupMonitor(group, router, monitorLoops.next());
+        monitor.start();
         return monitor;
     }
 }

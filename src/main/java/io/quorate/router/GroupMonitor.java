@@ -7,20 +7,18 @@ import io.netty.channel.EventLoop;
 import io.quorate.cluster.GroupConfig;
 import io.quorate.cluster.NodeConfig;
 import io.quorate.cluster.OperationException;
+import io.quorate.cluster.admin.GenerationChoice;
 import io.quorate.cluster.admin.GroupMember;
-import io.quorate.cluster.admin.ReportedMembership;
 import io.quorate.mysql.relay.RelayMessage;
 import io.quorate.mysql.relay.RelayMessage.NodeState;
 import io.quorate.mysql.server.MemoryPool;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -30,7 +28,7 @@ import org.slf4j.LoggerFactory;
  * Watches every member of one group and publishes a {@link RoutingTable} each tick, and at once when the primary
  * changes or a node disconnects. Its package-private methods are thread-safe; the rest runs on one event loop.
  *
- * <p>It also watches the nodes of the cluster file that are no members, because they may hold a later recovery or restore.
+ * <p>It also watches the nodes of the cluster file that are no members, because they may hold a later generation.
  */
 final class GroupMonitor {
     private static final Logger LOG = LoggerFactory.getLogger(GroupMonitor.class);
@@ -46,7 +44,7 @@ final class GroupMonitor {
     private final String name;
     private final RouterContext router;
     private final EventLoop eventLoop;
-    private final GroupState state = new GroupState();
+    private final GenerationTracker generation;
     private final Map<String, MemberWatcher> watchers = new HashMap<>();
     private final Map<Long, RouterSession> sessionsByConnectionId = new ConcurrentHashMap<>();
     private final Set<String> disconnectedNodeIds = ConcurrentHashMap.newKeySet();
@@ -54,37 +52,36 @@ final class GroupMonitor {
     private final MemoryPool heldMemory;
     private Map<String, String> memberDescriptors = Map.of();
     private Map<String, String> clusterFileDescriptors = Map.of();
-    private Supplier<List<GroupConfig>> clusterGroups = List::of;
+    private GroupState state = new GroupState();
     private boolean primaryPublished;
     private volatile RoutingTable table = RoutingTable.createEmpty();
 
-    GroupMonitor(String name, RouterContext router, EventLoop eventLoop) {
-        this.name = name;
+    GroupMonitor(GroupConfig clusterFileGroup, RouterContext router, EventLoop eventLoop) {
+        name = clusterFileGroup.name();
+        generation = new GenerationTracker(clusterFileGroup);
         this.router = router;
         this.eventLoop = eventLoop;
         heldMemory = new MemoryPool("held requests", (int)
                 (router.limits().getRequestMemory().getCapacityBytes() * MAX_HELD_MEMORY_FRACTION));
     }
 
-    /**
-     * Starts watching. The nodes of {@code clusterFileGroup} are used until a node reports the replicated membership.
-     *
-     * @param groups supplies all groups of the cluster file, to recognize a node that reports another one
-     */
-    void start(GroupConfig clusterFileGroup, Supplier<List<GroupConfig>> groups) {
-        clusterGroups = groups;
-        resetMembers(clusterFileGroup);
+    /** Starts watching. The nodes of the cluster file are used until a node reports the replicated membership. */
+    void start() {
+        resetMembers(generation.getGroup());
         long intervalNanos = NodeState.INTERVAL.toNanos();
         var _ = eventLoop.scheduleWithFixedDelay(this::handleTick, intervalNanos, intervalNanos, TimeUnit.NANOSECONDS);
     }
 
-    /** Switches to the nodes of {@code clusterFileGroup} if the known members have no primary. */
+    /** Follows the generation of {@code clusterFileGroup}, and its nodes if the known members have no primary. */
     void resetMembers(GroupConfig clusterFileGroup) {
         Map<String, String> descriptors = clusterFileGroup.nodes().stream()
                 .collect(Collectors.toMap(
                         NodeConfig::id, node -> GroupMember.fromConfig(node).encodeDescriptor()));
         eventLoop.execute(() -> {
             clusterFileDescriptors = descriptors;
+            if (generation.updateGroup(clusterFileGroup)) {
+                switchGeneration();
+            }
             if (state.findPrimary() == null) {
                 setMembers(descriptors);
             }
@@ -132,6 +129,15 @@ final class GroupMonitor {
         publishTable();
     }
 
+    /** Discards the epochs, log indexes and members, which hold only within one generation. */
+    private void switchGeneration() {
+        GenerationChoice choice = generation.getChoice();
+        LOG.info("generation changed: group={}, group_id={}, problem={}", name, choice.groupId(), choice.problem());
+        state = new GroupState();
+        setMembers(clusterFileDescriptors);
+        publishTable();
+    }
+
     private void setMembers(Map<String, String> descriptors) {
         if (descriptors.isEmpty() || descriptors.equals(memberDescriptors)) {
             return;
@@ -172,11 +178,12 @@ final class GroupMonitor {
             return;
         }
         RoutingTable previous = table;
-        RoutingTable next = state.createTable(memberDescriptors.size());
+        RoutingTable next = state.createTable(memberDescriptors.size(), generation.getChoice());
         table = next;
         primaryPublished |= next.primary() != null;
         boolean primaryChanged = !Objects.equals(previous.primary(), next.primary());
         if (primaryChanged
+                || !Objects.equals(previous.groupId(), next.groupId())
                 || !previous.reachableNodeIds().equals(next.reachableNodeIds())
                 || !Objects.equals(previous.refusal(), next.refusal())) {
             sessionsByConnectionId.values().forEach(RouterSession::scheduleRouteCheck);
@@ -205,30 +212,6 @@ final class GroupMonitor {
 
         boolean isMember() {
             return memberDescriptors.containsKey(member.id());
-        }
-
-        /**
-         * Epoch ranges depend on clocks, and a later recovery may have been abandoned. So a group that is in use is never
-         * left for a smaller one of non-members, and its working primary only for a later group of several members.
-         */
-        private boolean replacesMembers(NodeState reported) {
-            if (reported.writableEpoch() == 0 || !reported.members().containsKey(member.id())) {
-                return false;
-            }
-            var current = new ReportedMembership(state.getLastPrimaryEpoch(), memberDescriptors.keySet());
-            var candidate = new ReportedMembership(
-                    reported.writableEpoch(), reported.members().keySet());
-            boolean hasPrimary = state.findPrimary() != null;
-            boolean isPrimaryInUse = hasPrimary && primaryPublished;
-            if (candidate.outranksLaterRecovery(current)) {
-                return !isPrimaryInUse;
-            }
-            if ((isPrimaryInUse && reported.members().size() == 1)
-                    || (hasPrimary && current.outranksLaterRecovery(candidate))) {
-                return false;
-            }
-            return state.isSuccessorPrimary(reported)
-                    && (!primaryPublished || reported.members().size() >= memberDescriptors.size());
         }
 
         /** A sole member that is not the primary may have retired, and names no other node to watch. */
@@ -267,24 +250,21 @@ final class GroupMonitor {
             disconnectedNodeIds.remove(member.id());
             failureLogged = false;
             firstAttemptEnded = true;
-            if (GroupConfig.findOtherGroup(name, reported.members().keySet(), memberDescriptors.keySet(), clusterGroups)
-                    .isPresent()) {
-                if (!otherGroupLogged) {
-                    otherGroupLogged = true;
-                    LOG.warn(
-                            "ignoring node {} of group {}: the cluster file lists most of its members {} in another group",
-                            member.id(),
-                            name,
-                            reported.members().keySet());
-                }
+            if (generation.recordState(member.id(), reported)) {
+                switchGeneration();
+            }
+            // A change of the generation can replace this watcher.
+            if (stream == null) {
+                return;
+            }
+            if (!generation.isCurrent(member.id(), reported)) {
+                logOtherGroup(reported.identity());
                 state.removeReport(member.id());
                 return;
             }
-            if (!isMember()) {
-                if (!replacesMembers(reported)) {
-                    return;
-                }
-                state.resetEpochs();
+            // A node that is no member has been removed, unless it has joined and become the primary unobserved.
+            if (!isMember() && (reported.writableEpoch() == 0 || reported.identity() == null)) {
+                return;
             }
             InetSocketAddress address = requireNonNull(stream).getRoute().address();
             state.recordReport(new Route(member.id(), member.zone(), address, reported.writableEpoch()), reported);
@@ -293,6 +273,18 @@ final class GroupMonitor {
             }
             if (!Objects.equals(state.findPrimary(), table.primary())) {
                 publishTable();
+            }
+        }
+
+        private void logOtherGroup(RelayMessage.@Nullable NodeIdentity identity) {
+            if (identity != null && !otherGroupLogged) {
+                otherGroupLogged = true;
+                LOG.warn(
+                        "ignoring node {} of group {}: it holds group={}, group_id={}",
+                        member.id(),
+                        name,
+                        identity.group().name(),
+                        identity.group().id());
             }
         }
 

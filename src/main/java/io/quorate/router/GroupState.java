@@ -2,6 +2,7 @@ package io.quorate.router;
 
 import static io.quorate.cluster.admin.NodeStatus.computeEpochRange;
 
+import io.quorate.cluster.admin.GenerationChoice;
 import io.quorate.mysql.relay.RelayMessage.NodeState;
 import java.util.Arrays;
 import java.util.List;
@@ -74,19 +75,10 @@ final class GroupState {
         }
     }
 
-    /** Returns whether {@code state} is that of a primary of a later recovery or restore than the last primary's. */
-    boolean isSuccessorPrimary(NodeState state) {
+    /** Returns whether {@code state} is that of a primary of a later recovery or restore than the last primary's. Only
+     * this shows a new generation on nodes of release 0.2.0. */
+    private boolean isSuccessorPrimary(NodeState state) {
         return computeEpochRange(state.writableEpoch()) > computeEpochRange(lastPrimaryEpoch);
-    }
-
-    long getLastPrimaryEpoch() {
-        return lastPrimaryEpoch;
-    }
-
-    /** Makes the next primary of any recovery or restore a successor, even one of a lower epoch range. */
-    void resetEpochs() {
-        highestEpoch = 0;
-        lastPrimaryEpoch = 0;
     }
 
     boolean isRecoveredOrRestored() {
@@ -124,20 +116,22 @@ final class GroupState {
                 .orElse(null);
     }
 
-    RoutingTable createTable(int memberCount) {
+    RoutingTable createTable(int memberCount, GenerationChoice generation) {
         List<Route> replicas = reports.values().stream()
                 .filter(report -> report.state().servingReads() && report.currentFromTick() <= tick)
                 .map(Report::route)
                 .filter(route -> !route.isPrimary())
                 .toList();
         Route primary = findPrimary();
+        String refusal = primary == null ? findRefusal(memberCount) : null;
         return new RoutingTable(
+                generation.groupId(),
                 primary,
                 replicas,
                 computeSlowStartShares(),
                 Set.copyOf(reports.keySet()),
                 committedIndex,
-                primary == null ? findRefusal(memberCount) : null,
+                refusal != null && generation.problem() != null ? generation.problem() : refusal,
                 new CompletableFuture<>());
     }
 

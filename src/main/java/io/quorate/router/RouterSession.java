@@ -75,6 +75,9 @@ final class RouterSession implements CommandHandler, NodeStream.Listener {
     private @Nullable Deadline holdDeadline;
     private Deadline failedRoutesExpiry = Deadline.after(Duration.ZERO);
     private String lastFailure = "no node is available";
+    /** The generation of the group to which the session belongs, or null while the nodes report none. */
+    private @Nullable String groupId;
+
     private int generation;
     private long lastSequence;
     private long idleSinceNanos;
@@ -212,7 +215,7 @@ final class RouterSession implements CommandHandler, NodeStream.Listener {
                 && switch (error.getCode()) {
                     // A node can stop serving reads or step down while it checks the login or restores the session.
                     case WRITE_REFUSED -> true;
-                    case TOO_MANY_CONNECTIONS, OUT_OF_RESOURCES, MALFORMED_PACKET -> attachedIdle;
+                    case TOO_MANY_CONNECTIONS, OUT_OF_RESOURCES -> attachedIdle;
                     default -> false;
                 };
     }
@@ -312,6 +315,17 @@ final class RouterSession implements CommandHandler, NodeStream.Listener {
     }
 
     private void attachToNode(Route route, boolean forKill) {
+        String currentGroupId = group.getTable().groupId();
+        if (loginAccepted && groupId != null && currentGroupId != null && !currentGroupId.equals(groupId)) {
+            // What the session has read, written and locked may not exist in the other generation.
+            client.closeWithError(
+                    createRequestError("it was recovered or restored during this session; connect again"));
+            close();
+            return;
+        }
+        if (currentGroupId != null) {
+            groupId = currentGroupId;
+        }
         detachFromNode();
         Attach attach = new Attach(
                 sessionId,
@@ -323,7 +337,7 @@ final class RouterSession implements CommandHandler, NodeStream.Listener {
                 loginAccepted && request == null
                         ? Math.max(1, TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - idleSinceNanos))
                         : 0,
-                true);
+                new RelayMessage.GroupIdentity(group.getName(), groupId));
         node = NodeStream.open(eventLoop, router, route, attach, this);
         nodeIsNew = true;
         attachedForKill = forKill;
@@ -463,10 +477,7 @@ final class RouterSession implements CommandHandler, NodeStream.Listener {
 
     private void failRequest(String cause) {
         router.metrics().refusals().inc();
-        String message = "group %s is unavailable: %s; see 'quorate status %1$s'".formatted(group.getName(), cause);
-        SqlException error = hasUnknownOutcome()
-                ? createUnknownOutcomeError(message)
-                : new SqlException(ErrorCode.WRITE_REFUSED, "The request was not executed, because " + message);
+        SqlException error = createRequestError(cause);
         if (request != null
                 && (request.canBeDropped() || request.onlyDisablesAutocommit())
                 && !hasUnknownOutcome()
@@ -481,6 +492,13 @@ final class RouterSession implements CommandHandler, NodeStream.Listener {
             client.closeWithError(error);
             close();
         }
+    }
+
+    private SqlException createRequestError(String cause) {
+        String message = "group %s is unavailable: %s; see 'quorate status %1$s'".formatted(group.getName(), cause);
+        return hasUnknownOutcome()
+                ? createUnknownOutcomeError(message)
+                : new SqlException(ErrorCode.WRITE_REFUSED, "The request was not executed, because " + message);
     }
 
     private boolean hasUnknownOutcome() {

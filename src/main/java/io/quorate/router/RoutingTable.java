@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The router's view of one group at one time.
  *
+ * @param groupId the generation that the nodes hold, or null if that is unknown
  * @param replicas the reachable replicas within the lag bound
  * @param slowStartShares the fraction of its sessions that each recently returned node takes, by node id
  * @param committedIndex a log index that is known to be committed
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param superseded completes when the next table is published
  */
 record RoutingTable(
+        @Nullable String groupId,
         @Nullable Route primary,
         List<Route> replicas,
         Map<String, Double> slowStartShares,
@@ -27,7 +29,7 @@ record RoutingTable(
     private static final Double FULL_SHARE = 1.0;
 
     static RoutingTable createEmpty() {
-        return new RoutingTable(null, List.of(), Map.of(), Set.of(), 0, null, new CompletableFuture<>());
+        return new RoutingTable(null, null, List.of(), Map.of(), Set.of(), 0, null, new CompletableFuture<>());
     }
 
     /** Returns the primary, unless there is none or it is in {@code failedRoutes}. */

@@ -7,7 +7,6 @@ import io.quorate.sql.transaction.RowNumbering;
 import io.quorate.store.Store;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -49,11 +48,6 @@ public final class SqlEngine implements AutoCloseable {
     /** Completes once the commits that a table has in progress are applied or have failed. Delays no write. */
     public CompletableFuture<@Nullable Void> awaitCommits(long tableId) {
         return services.getTransactions().getGate().awaitCommits(tableId);
-    }
-
-    /** Passes the user of each DDL statement, and of each commit with writes, to {@code listener}. */
-    public void setWriteListener(Consumer<String> listener) {
-        services.setWriteListener(listener);
     }
 
     /** Returns whether a schema change or a session holds any table. */

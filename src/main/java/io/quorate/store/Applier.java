@@ -134,7 +134,7 @@ public final class Applier {
                 case CHECK -> applyCheckEntry(index, header, CheckEntry.decode(body));
                 case GROUP_VERSION -> raiseGroupVersion(index, GroupVersion.fromNumber(body.readByte()));
                 case RETENTION_HOLD -> changeRetentionHold(RetentionHold.Change.decode(body));
-                case MIGRATION, ACCOUNT, IMPORT ->
+                case MIGRATION, ACCOUNT, IMPORT, GROUP_NAME ->
                     requireNonNull(handlers.get(kind), () -> "no handler for payload kind " + kind)
                             .applyEntry(index, body, batch);
             };

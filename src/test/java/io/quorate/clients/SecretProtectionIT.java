@@ -19,6 +19,7 @@ import io.quorate.mysql.SocketClient;
 import io.quorate.mysql.auth.AuthenticationPlugin;
 import io.quorate.mysql.auth.Greeting;
 import io.quorate.mysql.auth.LoginRequest;
+import io.quorate.mysql.auth.NativePassword;
 import io.quorate.schema.ErrorCode;
 import io.quorate.testing.ClusterFixture;
 import io.quorate.testing.CommandResult;
@@ -148,7 +149,7 @@ class SecretProtectionIT {
                     assertThat(response.getType()).isNotEqualTo(Responses.OK);
                     out.setSequenceId(response.nextSequenceId())
                             .beginPacket()
-                            .writeBytes(plugin.computeProof(user, password))
+                            .writeBytes(NativePassword.computeProof(user, password))
                             .endPacket();
                 } while (response.getType() != Responses.ERROR);
                 assertThat(Responses.readError(response).getCode()).isEqualTo(ErrorCode.ACCESS_DENIED);

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.Unpooled;
-import io.quorate.mysql.auth.AuthenticationPlugin;
 import io.quorate.mysql.auth.Greeting;
 import io.quorate.mysql.auth.Login;
 import io.quorate.mysql.auth.LoginRequest;
@@ -130,11 +129,20 @@ class DecoderFuzzTest {
     @Test
     void decodesMutatedRelayMessages() {
         SessionState state = new SessionState(true, false, 7, 900, Map.of(3L, new byte[] {1, 2}));
-        PasswordProof proof = new PasswordProof(
-                AuthenticationPlugin.NATIVE_PASSWORD, new byte[20], new byte[20], new byte[20], new byte[3]);
+        PasswordProof proof = new PasswordProof(new byte[20], new byte[20], new byte[20], new byte[3]);
+        var group = new RelayMessage.GroupIdentity("g1", "00000000000000a1");
         List<byte[]> payloads = Stream.of(
                         new RelayMessage.Watch(),
-                        new RelayMessage.NodeState(4, true, 900, 12, Map.of("n1", "descriptor")),
+                        new RelayMessage.NodeState(4, true, 900, 12, Map.of("n1", "descriptor"), null),
+                        new RelayMessage.NodeState(
+                                4,
+                                true,
+                                900,
+                                12,
+                                Map.of(),
+                                new RelayMessage.NodeIdentity(group, 4, "2-00000000000000a1")),
+                        new RelayMessage.Attach(
+                                -5, 2, 4, new Login(9, "user", "host", "shop", 1, 255), proof, state, 0, group),
                         new RelayMessage.Attach(-5, 2, 4, new Login(9, "user", "host", "shop", 1, 255), proof, state),
                         new RelayMessage.Attached("signature", state),
                         new RelayMessage.Detach(),

@@ -2,6 +2,7 @@ package io.quorate.router;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorate.cluster.admin.GenerationChoice;
 import io.quorate.mysql.relay.RelayMessage;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -15,13 +16,14 @@ import org.junit.jupiter.api.Test;
 
 class GroupStateTest {
     private static final int MEMBER_COUNT = 5;
+    private static final GenerationChoice NO_GENERATION = new GenerationChoice(null, null, null);
 
     private final GroupState state = new GroupState();
 
     /** The first letter of {@code nodeId} is its zone. */
     private Route sendReport(String nodeId, long epoch, long appliedIndex) {
         Route route = new Route(nodeId, nodeId.substring(0, 1), InetSocketAddress.createUnresolved(nodeId, 1), epoch);
-        state.recordReport(route, new RelayMessage.NodeState(epoch, true, appliedIndex, 0, Map.of()));
+        state.recordReport(route, new RelayMessage.NodeState(epoch, true, appliedIndex, 0, Map.of(), null));
         return route;
     }
 
@@ -30,7 +32,7 @@ class GroupStateTest {
             sendReports.run();
             state.advanceTick();
         }
-        return state.createTable(MEMBER_COUNT);
+        return state.createTable(MEMBER_COUNT, NO_GENERATION);
     }
 
     @Test
@@ -39,12 +41,12 @@ class GroupStateTest {
         Route current = sendReport("b1", 2, 0);
         sendReport("a1", 1, 0);
         assertThat(state.findPrimary()).isEqualTo(current);
-        assertThat(new RoutePolicy.Write().isRouteLost(state.createTable(MEMBER_COUNT), deposed))
+        assertThat(new RoutePolicy.Write().isRouteLost(state.createTable(MEMBER_COUNT, NO_GENERATION), deposed))
                 .isTrue();
 
         state.removeReport("b1");
         assertThat(state.findPrimary()).isNull();
-        assertThat(new RoutePolicy.Write().isRouteLost(state.createTable(MEMBER_COUNT), current))
+        assertThat(new RoutePolicy.Write().isRouteLost(state.createTable(MEMBER_COUNT, NO_GENERATION), current))
                 .isFalse();
     }
 
@@ -55,7 +57,7 @@ class GroupStateTest {
         Route primary = sendReport("a1", 1, 10);
         Route replica = sendReport("b1", 0, 10);
         assertThat(state.findPrimary()).isEqualTo(primary);
-        assertThat(state.createTable(MEMBER_COUNT).replicas()).containsExactly(replica);
+        assertThat(state.createTable(MEMBER_COUNT, NO_GENERATION).replicas()).containsExactly(replica);
     }
 
     @Test
@@ -65,7 +67,7 @@ class GroupStateTest {
         sendReport("a1", 1_000_002, 900);
         Route replica = sendReport("c1", 0, 10);
 
-        RoutingTable table = state.createTable(MEMBER_COUNT);
+        RoutingTable table = state.createTable(MEMBER_COUNT, NO_GENERATION);
         assertThat(table.primary()).isEqualTo(primary);
         assertThat(table.committedIndex()).isEqualTo(10);
         assertThat(table.replicas()).containsExactly(replica);
@@ -103,7 +105,7 @@ class GroupStateTest {
                 .isNull();
         assertThat(runTicks(1, sendReports).refusal()).isEqualTo("no majority, reachable=2/5");
         sendReport("c1", 3, 0);
-        assertThat(state.createTable(MEMBER_COUNT).refusal()).isNull();
+        assertThat(state.createTable(MEMBER_COUNT, NO_GENERATION).refusal()).isNull();
     }
 
     @Test
@@ -111,7 +113,7 @@ class GroupStateTest {
         Route other = sendReport("b1", 0, 0);
         runTicks(GroupState.SILENCE_TIMEOUT_TICKS, () -> sendReport("b1", 0, 0));
         Route returned = sendReport("a1", 0, 0);
-        assertThat(state.createTable(MEMBER_COUNT).selectReadRoute(1, "a", Set.of(other)))
+        assertThat(state.createTable(MEMBER_COUNT, NO_GENERATION).selectReadRoute(1, "a", Set.of(other)))
                 .isEqualTo(returned);
 
         List<Long> sessionCounts = new ArrayList<>();
@@ -130,7 +132,7 @@ class GroupStateTest {
     void spreadsSessionsOverOwnZoneBeforeOtherZones() {
         Set<Route> ownZone = Set.of(sendReport("a1", 0, 0), sendReport("a2", 0, 0));
         Route otherZone = sendReport("b1", 0, 0);
-        RoutingTable table = state.createTable(MEMBER_COUNT);
+        RoutingTable table = state.createTable(MEMBER_COUNT, NO_GENERATION);
         Map<Route, Long> sessionCounts = LongStream.range(0, 1000)
                 .mapToObj(id -> table.selectReadRoute(id, "a", Set.of()))
                 .collect(Collectors.groupingBy(route -> route, Collectors.counting()));

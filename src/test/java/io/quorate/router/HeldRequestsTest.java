@@ -3,6 +3,7 @@ package io.quorate.router;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.quorate.cluster.GroupConfig;
 import io.quorate.mysql.Packet;
 import io.quorate.mysql.Responses;
 import io.quorate.mysql.ServerStatus;
@@ -14,6 +15,7 @@ import io.quorate.mysql.server.ListenerLimits;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import java.net.InetAddress;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -33,11 +35,11 @@ class HeldRequestsTest {
 
     @Test
     void refusesOnlyRequestsOfGroupThatExhaustsItsHoldMemory() {
-        GroupMonitor exhaustedGroup = new GroupMonitor("g1", router, null);
+        GroupMonitor exhaustedGroup = new GroupMonitor(new GroupConfig("g1", List.of()), router, null);
         EmbeddedClient held = sendLargeQuery(exhaustedGroup);
 
         EmbeddedClient refused = sendLargeQuery(exhaustedGroup);
-        EmbeddedClient ofOtherGroup = sendLargeQuery(new GroupMonitor("g2", router, null));
+        EmbeddedClient ofOtherGroup = sendLargeQuery(new GroupMonitor(new GroupConfig("g2", List.of()), router, null));
 
         SqlException error = Responses.readError(refused.pollPacket());
         assertThat(error.getCode()).isEqualTo(ErrorCode.WRITE_REFUSED);
@@ -51,7 +53,7 @@ class HeldRequestsTest {
     @ParameterizedTest
     @ValueSource(strings = {"SET AUTOCOMMIT = 0", "/* driver */ set autocommit=0"})
     void refusesCommandThatFollowsDisablingOfAutocommit(String query) {
-        GroupMonitor group = new GroupMonitor("g1", router, null);
+        GroupMonitor group = new GroupMonitor(new GroupConfig("g1", List.of()), router, null);
         sendLargeQuery(group);
 
         EmbeddedClient client = sendLargeQuery(group, query);
@@ -66,7 +68,7 @@ class HeldRequestsTest {
     /** A driver omits COMMIT, and reports success, if the last status shows no transaction. */
     @Test
     void reportsOpenTransactionWhileRefusalIsDeferred() {
-        GroupMonitor group = new GroupMonitor("g1", router, null);
+        GroupMonitor group = new GroupMonitor(new GroupConfig("g1", List.of()), router, null);
         sendLargeQuery(group);
 
         byte[] payload =
@@ -79,7 +81,7 @@ class HeldRequestsTest {
     @ParameterizedTest
     @ValueSource(strings = {"SET autocommit = 1", "SET autocommit = 0 + 1", "SET autocommit = 0; DELETE FROM t"})
     void refusesOtherAssignmentAtOnce(String query) {
-        GroupMonitor group = new GroupMonitor("g1", router, null);
+        GroupMonitor group = new GroupMonitor(new GroupConfig("g1", List.of()), router, null);
         sendLargeQuery(group);
 
         assertThat(Responses.readError(sendLargeQuery(group, query).pollPacket())

@@ -3,15 +3,13 @@ package io.quorate.router;
 import static io.quorate.testing.SqlAssertions.assertSqlError;
 import static io.quorate.testing.SqlAssertions.queryLong;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.quorate.cluster.Deadline;
 import io.quorate.cluster.GroupConfig;
 import io.quorate.cluster.NodeConfig;
 import io.quorate.testing.ClusterFixture;
-import io.quorate.testing.ExpectedFailure;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -61,21 +59,45 @@ class MovedNodeIT {
         cluster.startProcess("r1");
 
         assertThat(cluster.readGroup("g1").listStatuses()).isEmpty();
-        boolean isServed = isServedWithinTimeout("admin@g1");
-        ExpectedFailure.assertStillFails(
-                "bug-moved-node-redirects-router", () -> assertThat(isServed).isFalse());
+        assertSqlError(1290, () -> router.connectAs("admin@g1").close());
     }
 
-    private boolean isServedWithinTimeout(String user) {
-        Deadline deadline = Deadline.after(ClusterFixture.TIMEOUT);
-        while (!deadline.isExpired()) {
-            try (Connection _ = router.connectAs(user)) {
-                return true;
-            } catch (SQLException e) {
-                assertThat(e.getErrorCode()).isEqualTo(1290);
-                deadline.sleepAtMost(Duration.ofMillis(100));
-            }
+    @Test
+    void servesGroupWhoseMembersTheFileListsElsewhereBeforeTheirMove() throws SQLException {
+        cluster.executeSql("g1", "CREATE DATABASE shop", "CREATE TABLE shop.orders (id INT PRIMARY KEY)");
+        List<NodeConfig> nodes = cluster.getConfig().listNodes();
+        cluster.getProcess("r1").kill();
+
+        cluster.replaceGroups(
+                List.of(new GroupConfig("g1", nodes.subList(0, 2)), new GroupConfig("g2", nodes.subList(2, 10))));
+        cluster.startProcess("r1");
+
+        assertThat(cluster.readGroup("g1").listStatuses()).hasSize(5);
+        try (Connection connection = router.connectAs("admin@g1")) {
+            assertThat(queryLong(connection, "SELECT COUNT(*) FROM shop.orders"))
+                    .isZero();
         }
-        return false;
+    }
+
+    @Test
+    void refusesNodeThatMovesWithItsData() throws SQLException {
+        cluster.executeSql("g2", "CREATE DATABASE shop", "CREATE TABLE shop.orders (id INT PRIMARY KEY)");
+        List<NodeConfig> nodes = cluster.getConfig().listNodes();
+        String movedId = nodes.get(4).id();
+        cluster.getProcess("r1").kill();
+        cluster.getProcess(movedId).kill();
+
+        cluster.replaceGroups(
+                List.of(new GroupConfig("g1", nodes.subList(0, 4)), new GroupConfig("g2", nodes.subList(4, 10))));
+        cluster.startProcess(movedId);
+        cluster.startProcess("r1");
+
+        assertThatThrownBy(() -> cluster.connectToNode(movedId).close())
+                .hasMessageContaining("holds the data of group g1, but the cluster file lists it under group g2");
+        assertThat(cluster.readGroup("g2").isHealthy()).isTrue();
+        try (Connection connection = router.connectAs("admin@g2")) {
+            assertThat(queryLong(connection, "SELECT COUNT(*) FROM shop.orders"))
+                    .isZero();
+        }
     }
 }

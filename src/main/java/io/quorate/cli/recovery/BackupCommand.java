@@ -6,6 +6,7 @@ import io.quorate.cli.TextFormat;
 import io.quorate.cluster.GroupConfig;
 import io.quorate.cluster.NodeConfig;
 import io.quorate.cluster.OperationException;
+import io.quorate.cluster.admin.GroupView;
 import io.quorate.cluster.admin.NodeStatus;
 import io.quorate.cluster.security.Credentials;
 import io.quorate.node.backup.BackupCreator;
@@ -139,7 +140,8 @@ public final class BackupCommand {
         protected void runCommand() throws IOException {
             NodeConfig node = getCluster().getNode(nodeId);
             GroupConfig group = getCluster().getGroup(node.group());
-            List<String> activeIds = getClient().readGroup(group).listStatuses().stream()
+            GroupView view = getClient().readGroup(group);
+            List<String> activeIds = view.listStatuses().stream()
                     .filter(status -> status.state() != NodeStatus.State.EMPTY)
                     .map(NodeStatus::id)
                     .toList();
@@ -155,10 +157,13 @@ public final class BackupCommand {
                     getCluster().memoryProfile(),
                     successor.listOtherMembers(group, nodeId),
                     allowOtherGroup);
-            Result result = Result.of(directory, Backups.restoreBackup(request));
+            Backups.RestoreResult restored = Backups.restoreBackup(request);
+            String fileStep = GenerationRecorder.recordGeneration(
+                    getCluster().file(), group, view, restored.groupId(), this::printDiagnostic);
+            Result result = Result.of(directory, restored.manifest());
             printResult(
                     result,
-                    result.formatText("restored") + "\nStart " + nodeId + ". "
+                    result.formatText("restored") + fileStep + "\nStart " + nodeId + ". "
                             + successor.describeNextSteps(group, nodeId));
         }
     }

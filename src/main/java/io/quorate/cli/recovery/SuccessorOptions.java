@@ -27,12 +27,12 @@ final class SuccessorOptions {
                 listOtherMembers(group, sourceId).stream().map(GroupMember::id).toList();
         int memberCount = otherIds.size() + 1;
         if (memberCount > 1) {
-            return "The group accepts writes once %d of its %d members hold the data. Start %s with empty data directories, and restart the routers."
+            return "The group accepts writes once %d of its %d members hold the data. Start %s with empty data directories."
                     .formatted(Majority.computeSize(memberCount), memberCount, String.join(", ", otherIds));
         }
-        return "The group has one member and tolerates no failure. "
+        return "The group has one member and tolerates no failure."
                 + (group.nodes().size() > 1
-                        ? "Start the other nodes with empty data directories, run 'quorate node add NODE...', and restart the routers."
-                        : "Restart the routers.");
+                        ? " Start the other nodes with empty data directories, and run 'quorate node add NODE...'."
+                        : "");
     }
 }

@@ -49,7 +49,7 @@ public final class NodeCommand {
         protected AutoCloseable startServer(ClusterConfig cluster, Credentials credentials, NodeConfig node) {
             return Node.start(new NodeOptions(
                     node,
-                    cluster.getGroup(node.group()),
+                    cluster,
                     credentials,
                     cluster.memoryProfile(),
                     NodeMemory.forNode(node, cluster),

@@ -19,8 +19,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Addresses the groups of a cluster without a coordinator. The cluster file only provides the first addresses to ask:
@@ -34,20 +34,15 @@ public final class ClusterClient implements AutoCloseable {
     /** Covers the restart of a process, so that a request is not refused for a momentary loss of the majority. */
     private static final Duration NO_MAJORITY_TIMEOUT = Duration.ofSeconds(3);
 
+    /** The address of a primary, which is valid while it serves {@code groupId} and the cluster file has {@code group}. */
+    private record KnownPrimary(Address address, @Nullable String groupId, GroupConfig group) {}
+
     private final AdminClient adminClient;
-    private final Supplier<List<GroupConfig>> clusterGroups;
     private final Map<String, List<GroupMember>> knownMembers = new ConcurrentHashMap<>();
-    private final Map<String, Address> knownPrimaries = new ConcurrentHashMap<>();
+    private final Map<String, KnownPrimary> knownPrimaries = new ConcurrentHashMap<>();
 
-    /** For a caller that knows one group. */
     public ClusterClient(Credentials credentials) {
-        this(credentials, List::of);
-    }
-
-    /** @param clusterGroups supplies all groups of the cluster file, to recognize a node that reports another one */
-    public ClusterClient(Credentials credentials, Supplier<List<GroupConfig>> clusterGroups) {
         adminClient = new AdminClient(credentials);
-        this.clusterGroups = clusterGroups;
     }
 
     public AdminClient getAdminClient() {
@@ -73,14 +68,14 @@ public final class ClusterClient implements AutoCloseable {
         return Parallel.mapAll(groups, group -> readGroup(group, deadline));
     }
 
-    /** Returns the statuses of those {@code nodes} that answer and are not empty, whatever their group identity. */
-    public List<NodeStatus> readStatuses(List<GroupMember> nodes) {
+    /** Returns the statuses of those {@code nodes} that answer as nodes of group {@code name}, in any generation. */
+    public List<NodeStatus> readStatuses(String name, List<GroupMember> nodes) {
         Map<String, NodeView> replies = new HashMap<>();
-        readMissingNodes(nodes, replies, startStatusDeadline(STATUS_TIMEOUT));
-        return listMemberStatuses(replies);
+        readMissingNodes(name, nodes, replies, startStatusDeadline(STATUS_TIMEOUT));
+        return listStatuses(replies);
     }
 
-    /** Asks every member of {@code group} for its status, in parallel. */
+    /** Asks every member of the current generation of {@code group} for its status, in parallel. */
     public GroupView readGroup(GroupConfig group) {
         return readGroup(group, startStatusDeadline(STATUS_TIMEOUT));
     }
@@ -90,62 +85,73 @@ public final class ClusterClient implements AutoCloseable {
                 group.nodes().stream().map(GroupMember::fromConfig).toList();
         List<GroupMember> previous = knownMembers.getOrDefault(group.name(), configured);
         Map<String, NodeView> replies = new HashMap<>();
-        readMissingNodes(Stream.concat(previous.stream(), configured.stream()).toList(), replies, deadline);
-        discardOtherGroups(group, previous, replies);
-        List<NodeStatus> statuses = listMemberStatuses(replies);
-        Optional<NodeStatus> newest = statuses.stream()
-                .filter(status -> !ReportedIdentity.isSuperseded(status, statuses))
+        readMissingNodes(
+                group.name(),
+                Stream.concat(previous.stream(), configured.stream()).toList(),
+                replies,
+                deadline);
+        List<NodeStatus> statuses = listStatuses(replies);
+        List<GenerationReport> reports =
+                statuses.stream().map(GenerationReport::fromStatus).toList();
+        GenerationChoice choice = GenerationChoice.select(group, reports);
+        List<GroupMember> members = statuses.stream()
+                .filter(status -> !status.members().isEmpty() && !choice.excludesGroupId(status.groupId()))
                 .max(Comparator.comparingLong(NodeStatus::epoch)
                         .thenComparingLong(NodeStatus::commitIndex)
-                        .thenComparing(NodeStatus::isWritable));
-        List<GroupMember> members = newest.map(NodeStatus::members).orElse(previous);
+                        .thenComparing(NodeStatus::isWritable))
+                .map(NodeStatus::members)
+                .orElse(choice.problem() == null ? previous : configured);
         knownMembers.put(group.name(), members);
-        readMissingNodes(members, replies, startStatusDeadline(STATUS_TIMEOUT));
-        discardOtherGroups(group, members, replies);
+        readMissingNodes(group.name(), members, replies, startStatusDeadline(STATUS_TIMEOUT));
         GroupView view = new GroupView(
                 group.name(),
                 members.stream()
-                        .map(member -> {
-                            NodeView reply = Objects.requireNonNull(replies.get(toReplyKey(member)));
-                            return new NodeView(member, reply.status(), reply.error());
-                        })
+                        .map(member ->
+                                describeMember(member, Objects.requireNonNull(replies.get(toReplyKey(member))), choice))
                         .toList(),
                 findMissingMembers(configured, members),
-                newest.map(status -> findForeignNodeIds(statuses, status)).orElse(List.of()));
-        // The primary of a replaced group may stay writable, so locatePrimary would keep it.
-        view.findPrimary().ifPresent(primary -> knownPrimaries.replace(group.name(), primary.httpAddress()));
+                findForeignNodeIds(statuses, choice),
+                choice.problem(),
+                GenerationChoice.listNamedGenerations(group, reports));
+        // The primary of a replaced generation may stay writable, so locatePrimary would keep it.
+        knownPrimaries.computeIfPresent(
+                group.name(), (_, primary) -> choice.excludesGroupId(primary.groupId()) ? null : primary);
+        view.findPrimary().ifPresent(_ -> knownPrimaries.replace(group.name(), toKnownPrimary(group, view)));
         return view;
     }
 
-    private void discardOtherGroups(GroupConfig group, List<GroupMember> known, Map<String, NodeView> replies) {
-        replies.replaceAll((_, reply) -> Optional.ofNullable(reply.status())
-                .flatMap(status -> findOtherGroup(group, known, status))
-                .map(name -> new NodeView(reply.member(), null, "it or most of its members belong to group " + name))
-                .orElse(reply));
+    /** Withholds the status of another generation, so that no caller takes its data or role for the group's. */
+    private static NodeView describeMember(GroupMember member, NodeView reply, GenerationChoice choice) {
+        NodeStatus status = reply.status();
+        if (status == null || !choice.excludesGroupId(status.groupId())) {
+            return new NodeView(member, status, reply.error());
+        }
+        return new NodeView(
+                member, null, "group_id=%s, log_index=%d".formatted(status.groupId(), status.logIndex()), true);
     }
 
-    private Optional<String> findOtherGroup(GroupConfig group, List<GroupMember> known, NodeStatus status) {
-        return status.group().equals(group.name())
-                ? GroupConfig.findOtherGroup(group.name(), listIds(status.members()), listIds(known), clusterGroups)
-                : Optional.of(status.group());
+    private static KnownPrimary toKnownPrimary(GroupConfig group, GroupView view) {
+        return new KnownPrimary(
+                view.findPrimary().orElseThrow().httpAddress(),
+                view.findPrimaryStatus().orElseThrow().groupId(),
+                group);
     }
 
     private static List<String> listIds(List<GroupMember> members) {
         return members.stream().map(GroupMember::id).toList();
     }
 
-    private static List<NodeStatus> listMemberStatuses(Map<String, NodeView> replies) {
+    private static List<NodeStatus> listStatuses(Map<String, NodeView> replies) {
         return replies.values().stream()
                 .map(NodeView::status)
                 .filter(Objects::nonNull)
-                .filter(status -> !status.members().isEmpty())
                 .toList();
     }
 
-    private static List<String> findForeignNodeIds(List<NodeStatus> statuses, NodeStatus newest) {
+    private static List<String> findForeignNodeIds(List<NodeStatus> statuses, GenerationChoice choice) {
         return statuses.stream()
-                .filter(status -> !Objects.equals(status.groupId(), newest.groupId()))
-                .filter(status -> status.isServing() || ReportedIdentity.isOtherSuccessor(status, newest, statuses))
+                .filter(status -> choice.excludesGroupId(status.groupId()))
+                .filter(status -> status.isServing() || status.getRestoreId() != null)
                 .map(NodeStatus::id)
                 .sorted()
                 .toList();
@@ -166,12 +172,15 @@ public final class ClusterClient implements AutoCloseable {
      * reachable.
      */
     public GroupMember waitForPrimary(GroupConfig group, Deadline deadline) {
+        return waitForViewWithPrimary(group, deadline).findPrimary().orElseThrow();
+    }
+
+    private GroupView waitForViewWithPrimary(GroupConfig group, Deadline deadline) {
         Deadline majorityDeadline = Deadline.after(NO_MAJORITY_TIMEOUT);
         while (true) {
             GroupView view = readGroup(group);
-            Optional<GroupMember> primary = view.findPrimary();
-            if (primary.isPresent()) {
-                return primary.get();
+            if (view.findPrimary().isPresent()) {
+                return view;
             }
             if (deadline.isExpired() || (!view.hasReachableMajority() && majorityDeadline.isExpired())) {
                 throw new OperationException(
@@ -211,36 +220,42 @@ public final class ClusterClient implements AutoCloseable {
 
     /** Tries the previous primary first, so that a frozen replica does not delay every call. */
     private Address locatePrimary(GroupConfig group, Deadline deadline) {
-        Address address = knownPrimaries.get(group.name());
-        List<GroupMember> known = knownMembers.getOrDefault(group.name(), List.of());
-        if (address == null
-                || adminClient
-                        .findStatus(address, STATUS_TIMEOUT)
-                        .filter(NodeStatus::isWritable)
-                        .filter(status -> findOtherGroup(group, known, status).isEmpty())
-                        .isEmpty()) {
+        KnownPrimary primary = knownPrimaries.get(group.name());
+        if (primary == null || !isStillPrimary(primary, group)) {
             knownPrimaries.remove(group.name());
-            address = waitForPrimary(group, deadline).httpAddress();
-            knownPrimaries.put(group.name(), address);
+            primary = toKnownPrimary(group, waitForViewWithPrimary(group, deadline));
+            knownPrimaries.put(group.name(), primary);
         }
-        return address;
+        return primary.address();
+    }
+
+    private boolean isStillPrimary(KnownPrimary primary, GroupConfig group) {
+        return primary.group().equals(group)
+                && adminClient
+                        .findStatus(primary.address(), STATUS_TIMEOUT)
+                        .filter(status -> status.isWritable() && Objects.equals(status.groupId(), primary.groupId()))
+                        .isPresent();
     }
 
     private BatchDeadline startStatusDeadline(Duration timeout) {
         return new BatchDeadline(timeout, adminClient::isInitializing);
     }
 
-    private void readMissingNodes(List<GroupMember> members, Map<String, NodeView> replies, BatchDeadline deadline) {
+    private void readMissingNodes(
+            String groupName, List<GroupMember> members, Map<String, NodeView> replies, BatchDeadline deadline) {
         Map<String, GroupMember> missing = new HashMap<>();
         members.forEach(member -> missing.put(toReplyKey(member), member));
         missing.keySet().removeAll(replies.keySet());
-        Parallel.mapAll(missing.values(), member -> readNode(member, deadline))
+        Parallel.mapAll(missing.values(), member -> readNode(groupName, member, deadline))
                 .forEach(node -> replies.put(toReplyKey(node.member()), node));
     }
 
-    private NodeView readNode(GroupMember member, BatchDeadline deadline) {
+    private NodeView readNode(String groupName, GroupMember member, BatchDeadline deadline) {
         try {
             NodeStatus status = adminClient.call(member.httpAddress(), NodeApi.STATUS, Empty.INSTANCE, deadline);
+            if (!status.group().equals(groupName)) {
+                return new NodeView(member, null, "it belongs to group " + status.group());
+            }
             return status.id().equals(member.id())
                     ? new NodeView(member, status, null)
                     : new NodeView(

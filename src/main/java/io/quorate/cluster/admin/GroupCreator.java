@@ -16,6 +16,11 @@ public final class GroupCreator {
 
     /** Creates {@code group} and returns its first primary. */
     public static GroupMember createGroup(ClusterClient client, GroupConfig group, Duration timeout) {
+        if (group.generation() != null) {
+            throw OperationException.ofRefusal(
+                    "cannot create group %s: the cluster file names its data as generation=%s; to start without that data, remove the line from the file on every host"
+                            .formatted(group.name(), group.generation()));
+        }
         Deadline deadline = Deadline.after(timeout);
         AdminClient adminClient = client.getAdminClient();
         List<GroupMember> members =

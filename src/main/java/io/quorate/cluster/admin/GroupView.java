@@ -1,5 +1,6 @@
 package io.quorate.cluster.admin;
 
+import io.quorate.cluster.GenerationId;
 import io.quorate.cluster.Names;
 import java.util.List;
 import java.util.Map;
@@ -13,23 +14,41 @@ import org.jspecify.annotations.Nullable;
  * The members of a group and what each reported at about the same time.
  *
  * @param missingMembers the nodes of the cluster file that are not members, if the group is smaller than the file says
- * @param foreignNodeIds the nodes that serve under another group identity, or hold another recovery or restore
+ * @param foreignNodeIds the nodes that serve another generation, or hold another recovery or restore
+ * @param generationProblem see {@link GenerationChoice#problem}
+ * @param namedGenerations the generations that the caller's cluster file and those of the nodes name
  */
-public record GroupView(String name, List<NodeView> nodes, List<String> missingMembers, List<String> foreignNodeIds) {
+public record GroupView(
+        String name,
+        List<NodeView> nodes,
+        List<String> missingMembers,
+        List<String> foreignNodeIds,
+        @Nullable String generationProblem,
+        List<GenerationId> namedGenerations) {
     public GroupView(String name, List<NodeView> nodes) {
-        this(name, nodes, List.of(), List.of());
+        this(name, nodes, List.of(), List.of(), null, List.of());
     }
 
-    /** A member with either its {@code status} or the {@code error} that prevented reading it. */
+    /** A member with either its {@code status} or the {@code error} that prevented reading or using it.
+     * @param holdsOtherGeneration whether the node has answered with data that is not the current generation
+     */
     public record NodeView(
             GroupMember member,
             @Nullable NodeStatus status,
-            @Nullable String error) {
+            @Nullable String error,
+            boolean holdsOtherGeneration) {
+        public NodeView(GroupMember member, @Nullable NodeStatus status, @Nullable String error) {
+            this(member, status, error, false);
+        }
+
         public String id() {
             return member.id();
         }
 
         public String describeState() {
+            if (holdsOtherGeneration) {
+                return "other_generation";
+            }
             return status == null ? "unreachable" : Names.formatConstant(status.state());
         }
 
@@ -143,7 +162,12 @@ public record GroupView(String name, List<NodeView> nodes, List<String> missingM
         String states = nodes.stream()
                 .map(node -> node.id() + "=" + node.describeState())
                 .collect(Collectors.joining(", "));
-        return "reachable=%d/%d, majority=%d (%s)"
-                .formatted(countReachableVoters(), listVoters().size(), getMajoritySize(), states);
+        return "reachable=%d/%d, majority=%d (%s)%s"
+                .formatted(
+                        countReachableVoters(),
+                        listVoters().size(),
+                        getMajoritySize(),
+                        states,
+                        generationProblem == null ? "" : "; " + generationProblem);
     }
 }

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What one node reports about itself.
  *
+ * @param group the group to which the node's data belongs
  * @param groupId null until the node has created or joined its group
  * @param drained whether an operator is about to stop the node, so that reads and the primary role avoid it
  * @param primary the primary that this node follows, or the node itself
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param pendingMembers the members without which a recovered or restored group accepts no writes; null on a node of
  *     release 0.2.0
  * @param alerts conditions that only this node knows of, such as a verification mismatch
- * @param usage null on a node of an earlier release
+ * @param generation see {@link GenerationReport#namedGeneration}
  */
 public record NodeStatus(
         String id,
@@ -42,12 +43,9 @@ public record NodeStatus(
         List<Alert> alerts,
         Resources resources,
         Traffic traffic,
-        @Nullable Usage usage) {
+        @Nullable String generation) {
     /** The epochs of a restored or recovered group start at a multiple of this one. */
     private static final long FIRST_RESTORED_EPOCH = 1_000_000;
-
-    /** Each second after this time has one range of epochs. */
-    private static final Instant FIRST_RANGE_TIME = Instant.parse("2026-01-01T00:00:00Z");
 
     public enum Role {
         PRIMARY,
@@ -111,15 +109,6 @@ public record NodeStatus(
             @Nullable Double writeP99Millis,
             @Nullable Double readP99Millis) {}
 
-    /**
-     * When the node made a change for a client or an operator, was recovered, or joined a recovered or restored group.
-     *
-     * @param startTime the first such time of this process
-     * @param lastUseTime the last such time of any process, recorded only while the node looks for other identities
-     */
-    public record Usage(
-            @Nullable Instant startTime, @Nullable Instant lastUseTime) {}
-
     /** Returns whether the node is the primary, or follows it and serves reads. */
     public boolean isServing() {
         return state == State.RUNNING || state == State.STREAMING || state == State.LAGGING;
@@ -154,10 +143,6 @@ public record NodeStatus(
     /** Returns a number that is 0 for the epochs of a new group, and higher after each restore or recovery. */
     public static long computeEpochRange(long epoch) {
         return epoch / FIRST_RESTORED_EPOCH;
-    }
-
-    Instant computeRestoreTime() {
-        return FIRST_RANGE_TIME.plusSeconds(computeEpochRange(epoch) - 1);
     }
 
     /** Returns a value that changes with each restore or recovery of the group, and is null before the first. */

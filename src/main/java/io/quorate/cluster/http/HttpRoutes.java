@@ -18,7 +18,6 @@ import java.security.MessageDigest;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
@@ -81,18 +80,6 @@ public final class HttpRoutes {
             handler.accept(request);
             return Empty.INSTANCE;
         });
-    }
-
-    /** Runs {@code listener} after each successful request to {@code endpoint}, which must have been added. */
-    public void addSuccessListener(Endpoint<?, ?> endpoint, Runnable listener) {
-        Route route = Objects.requireNonNull(routes.get(endpoint.path()), endpoint.path());
-        routes.put(
-                endpoint.path(),
-                new Route(
-                        route.method(), route.authorizations(), route.handler().andThen(response -> {
-                            listener.run();
-                            return response;
-                        })));
     }
 
     /** Adds or replaces a GET route that needs no credentials. */

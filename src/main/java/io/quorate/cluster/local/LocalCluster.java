@@ -43,7 +43,7 @@ public final class LocalCluster implements AutoCloseable {
     private LocalCluster(ClusterConfig config, LaunchOptions options) {
         this.config = config;
         credentials = Credentials.initialize(config);
-        client = new ClusterClient(credentials, config::groups);
+        client = new ClusterClient(credentials);
         config.listProcesses()
                 .forEach(process -> processes.put(process.id(), new LocalProcess(config, process, options)));
     }

@@ -47,7 +47,9 @@ final class ProblemFinder {
     }
 
     private void checkGroup() {
-        if (!listPendingMembers().isEmpty()) {
+        if (view.generationProblem() != null) {
+            addCriticalProblem("requests are refused: " + view.generationProblem(), null);
+        } else if (!listPendingMembers().isEmpty()) {
             addCriticalProblem(
                     "writes are refused until %d of the %d members hold the data of the recovery or restore; start nodes=%s with empty data directories, and remove any that will not return with 'quorate node remove'"
                             .formatted(
@@ -89,7 +91,7 @@ final class ProblemFinder {
                 view.listVoterStatuses(Trust.STALE).size() == view.listVoters().size();
         if (!view.foreignNodeIds().isEmpty()) {
             addCriticalProblem(
-                    "nodes=%s hold the data of another recovery or restore; compare the data, stop the outdated nodes and restart the routers"
+                    "nodes=%s hold the data of another recovery or restore; stop them, and compare the data if clients may have reached them"
                             .formatted(view.foreignNodeIds()),
                     null);
         } else if (!view.missingMembers().isEmpty() && !allStale) {
@@ -97,6 +99,12 @@ final class ProblemFinder {
                     "has fewer members than the cluster file lists: members=%d, failures_tolerated=%d; start the others empty and add them"
                             .formatted(view.nodes().size(), view.countFailuresTolerated()),
                     "quorate node add " + String.join(" ", view.missingMembers()));
+        }
+        if (view.namedGenerations().size() > 1) {
+            addGroupWarning(
+                    "the copies of the cluster file name generations=%s; put the highest one into the file of every host"
+                            .formatted(view.namedGenerations()),
+                    null);
         }
         int newestVersion = view.listStatuses().stream()
                 .mapToInt(status -> getVersions(status).supported())
@@ -196,6 +204,15 @@ final class ProblemFinder {
         NodeStatus status = node.status();
         String id = node.id();
         boolean writable = view.findPrimary().isPresent();
+        if (node.holdsOtherGeneration()) {
+            String remedy = writable ? "; stop it, move its data directory away and start it" : "";
+            addNodeProblem(
+                    id,
+                    "cannot join, because it holds the data of another generation (%s)%s"
+                            .formatted(node.error(), remedy),
+                    null);
+            return;
+        }
         if (status == null) {
             String replacement = writable ? ", or if the host is lost run 'quorate node replace %s'".formatted(id) : "";
             addNodeProblem(
@@ -205,15 +222,7 @@ final class ProblemFinder {
                     "quorate node run " + id);
             return;
         }
-        if (status.groupId() != null
-                && view.findPrimaryStatus()
-                        .filter(primary -> !Objects.equals(primary.groupId(), status.groupId()))
-                        .isPresent()) {
-            addNodeProblem(
-                    id,
-                    "cannot join, because it holds data from before the recovery or restore; stop it, move its data directory away and start it",
-                    null);
-        } else if (writable) {
+        if (writable) {
             describeReplicationProblem(status).ifPresent(description -> addNodeProblem(id, description, null));
         }
         if (!node.member().voter() && !listPendingMembers().contains(id)) {

@@ -28,7 +28,7 @@ public record LoginRequest(
                 REQUIRED_CAPABILITIES | Capabilities.CONNECT_WITH_DB | Capabilities.PLUGIN_AUTH,
                 Collation.DEFAULT.getId(),
                 user,
-                AuthenticationPlugin.NATIVE_PASSWORD.computeResponse(greeting.nonce(), password),
+                NativePassword.computeResponse(greeting.nonce(), password),
                 database,
                 AuthenticationPlugin.NATIVE_PASSWORD.getProtocolName());
     }
@@ -96,7 +96,7 @@ public record LoginRequest(
     /** Writes the answer to the challenge with which the server follows a request from {@link #create}. */
     public void writeProof(PacketWriter out, String password) {
         out.beginPacket()
-                .writeBytes(AuthenticationPlugin.NATIVE_PASSWORD.computeProof(user, password))
+                .writeBytes(NativePassword.computeProof(user, password))
                 .endPacket();
     }
 

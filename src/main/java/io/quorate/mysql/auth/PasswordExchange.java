@@ -65,19 +65,15 @@ public final class PasswordExchange {
         return new Prompt(new PacketWriter()
                 .writeByte(AUTHENTICATION_SWITCH)
                 .writeTerminatedString(request.selectPlugin().getProtocolName())
-                .writeBytes(usesNativePassword() ? AuthenticationPlugin.computeChallenge(request.user()) : nonce)
+                .writeBytes(usesNativePassword() ? NativePassword.computeChallenge(request.user()) : nonce)
                 .writeByte(0)
                 .drainBytes());
     }
 
     public CompletableFuture<Step> handleResponse(byte[] response) {
         if (usesNativePassword()) {
-            return CompletableFuture.completedFuture(new Completion(new PasswordProof(
-                    AuthenticationPlugin.NATIVE_PASSWORD,
-                    nonce,
-                    request.nonceResponse(),
-                    response,
-                    serverCertificate)));
+            return CompletableFuture.completedFuture(
+                    new Completion(new PasswordProof(nonce, request.nonceResponse(), response, serverCertificate)));
         }
         if (!passwordRequested) {
             passwordRequested = true;
@@ -103,12 +99,10 @@ public final class PasswordExchange {
 
     private Step provePassword(byte[] terminatedPassword) {
         String password = new String(terminatedPassword, 0, Math.max(0, terminatedPassword.length - 1), UTF_8);
-        AuthenticationPlugin plugin = AuthenticationPlugin.NATIVE_PASSWORD;
         return new Completion(new PasswordProof(
-                plugin,
                 nonce,
-                plugin.computeResponse(nonce, password),
-                plugin.computeProof(request.user(), password),
+                NativePassword.computeResponse(nonce, password),
+                NativePassword.computeProof(request.user(), password),
                 new byte[0]));
     }
 
@@ -127,7 +121,7 @@ public final class PasswordExchange {
         try {
             Cipher cipher = Cipher.getInstance("RSA/ECB/OAEPWithSHA-1AndMGF1Padding");
             cipher.init(Cipher.DECRYPT_MODE, keys.getPrivate());
-            return AuthenticationPlugin.applyMask(cipher.doFinal(ciphertext), nonce);
+            return NativePassword.applyMask(cipher.doFinal(ciphertext), nonce);
         } catch (GeneralSecurityException e) {
             return new byte[0];
         }

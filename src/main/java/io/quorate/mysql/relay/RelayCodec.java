@@ -9,6 +9,8 @@ import io.quorate.mysql.relay.RelayMessage.Activity;
 import io.quorate.mysql.relay.RelayMessage.Attach;
 import io.quorate.mysql.relay.RelayMessage.Attached;
 import io.quorate.mysql.relay.RelayMessage.Detach;
+import io.quorate.mysql.relay.RelayMessage.GroupIdentity;
+import io.quorate.mysql.relay.RelayMessage.NodeIdentity;
 import io.quorate.mysql.relay.RelayMessage.NodeState;
 import io.quorate.mysql.relay.RelayMessage.Refusal;
 import io.quorate.mysql.relay.RelayMessage.Request;
@@ -19,12 +21,15 @@ import io.quorate.schema.ByteReader;
 import io.quorate.schema.ByteWriter;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes each {@link RelayMessage} as one packet. The first message of a stream has the format version. */
 public final class RelayCodec {
     private static final String FORMAT_NAME = "router protocol";
     private static final int FORMAT_VERSION = 1;
+    private static final String PROOF_PLUGIN = AuthenticationPlugin.NATIVE_PASSWORD.getProtocolName();
 
     // These type codes are above those of all MySQL commands.
     private static final int WATCH = 0x80;
@@ -37,10 +42,10 @@ public final class RelayCodec {
     private static final int RESPONSE = 0x87;
     private static final int REFUSAL = 0x88;
 
-    /** A request that is not executable. A node of release 0.1.0 answers it with an error, which ends the session. */
+    /** A request that is not executable. */
     private static final int OUTCOME_REQUEST = 0x89;
 
-    /** An idle attachment. A node of an earlier release, which would count it as a connection, answers error 1835. */
+    /** An attachment for which {@link Attach#isIdle} holds. */
     private static final int IDLE_ATTACH = 0x8A;
 
     private static final int ACTIVITY = 0x8B;
@@ -92,7 +97,10 @@ public final class RelayCodec {
                             in.readBoolean(),
                             in.readVarLong(),
                             in.readVarLong(),
-                            readMap(in, in::readString, in::readString));
+                            readMap(in, in::readString, in::readString),
+                            in.hasRemaining()
+                                    ? new NodeIdentity(readGroup(in), in.readVarLong(), readOptionalString(in))
+                                    : null);
                 case ATTACH, IDLE_ATTACH -> readAttach(in);
                 case ATTACHED -> new Attached(in.readString(), readSessionState(in));
                 case DETACH -> new Detach();
@@ -135,6 +143,26 @@ public final class RelayCodec {
             out.writeString(member.getKey());
             out.writeString(member.getValue());
         });
+        NodeIdentity identity = state.identity();
+        if (identity != null) {
+            writeGroup(identity.group(), out);
+            out.writeVarLong(identity.epoch());
+            out.writeString(Objects.requireNonNullElse(identity.namedGeneration(), ""));
+        }
+    }
+
+    private static void writeGroup(GroupIdentity group, ByteWriter out) {
+        out.writeString(group.name());
+        out.writeString(Objects.requireNonNullElse(group.id(), ""));
+    }
+
+    private static GroupIdentity readGroup(ByteReader in) {
+        return new GroupIdentity(in.readString(), readOptionalString(in));
+    }
+
+    private static @Nullable String readOptionalString(ByteReader in) {
+        String text = in.readString();
+        return text.isEmpty() ? null : text;
     }
 
     private static void writeRequest(Request request, ByteWriter out) {
@@ -167,9 +195,12 @@ public final class RelayCodec {
         writeLogin(attach.login(), out);
         writeProof(attach.proof(), out);
         writeSessionState(attach.state(), out);
-        // Nodes of earlier releases ignore these fields.
         out.writeVarLong(attach.idleMillis());
-        out.writeBoolean(attach.acceptsActivity());
+        // A node of release 0.2.0 sends no Activity without this flag, and ignores the group.
+        out.writeBoolean(true);
+        if (attach.group() != null) {
+            writeGroup(attach.group(), out);
+        }
     }
 
     private static Attach readAttach(ByteReader in) {
@@ -181,8 +212,8 @@ public final class RelayCodec {
                 readLogin(in),
                 readProof(in),
                 readSessionState(in),
-                in.hasRemaining() ? in.readVarLong() : 0,
-                in.hasRemaining() && in.readBoolean());
+                in.readVarLong(),
+                in.readBoolean() && in.hasRemaining() ? readGroup(in) : null);
     }
 
     private static void writeLogin(Login login, ByteWriter out) {
@@ -199,7 +230,7 @@ public final class RelayCodec {
     }
 
     private static void writeProof(PasswordProof proof, ByteWriter out) {
-        out.writeString(proof.plugin().getProtocolName());
+        out.writeString(PROOF_PLUGIN);
         out.writeSizedBytes(proof.nonce());
         out.writeSizedBytes(proof.nonceResponse());
         out.writeSizedBytes(proof.response());
@@ -207,10 +238,10 @@ public final class RelayCodec {
     }
 
     private static PasswordProof readProof(ByteReader in) {
-        AuthenticationPlugin plugin = AuthenticationPlugin.findByName(in.readString())
-                .orElseThrow(() -> new IllegalArgumentException("unknown authentication plugin"));
-        return new PasswordProof(
-                plugin, in.readSizedBytes(), in.readSizedBytes(), in.readSizedBytes(), in.readSizedBytes());
+        if (!in.readString().equals(PROOF_PLUGIN)) {
+            throw new IllegalArgumentException("unknown authentication plugin, expected " + PROOF_PLUGIN);
+        }
+        return new PasswordProof(in.readSizedBytes(), in.readSizedBytes(), in.readSizedBytes(), in.readSizedBytes());
     }
 
     private static void writeSessionState(SessionState state, ByteWriter out) {

@@ -6,6 +6,7 @@ import io.quorate.mysql.auth.PasswordProof;
 import io.quorate.schema.ServerProperties;
 import java.time.Duration;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A message between a router and a node. The router logs in to the node's SQL port as {@link #ROUTER_USER}, with the
@@ -27,16 +28,34 @@ public sealed interface RelayMessage {
      *
      * @param writableEpoch the epoch in which the node accepts writes, or 0
      * @param members the descriptor of each member of the group, by node id
+     * @param identity null from a node of release 0.2.0
      */
     record NodeState(
             long writableEpoch,
             boolean servingReads,
             long appliedIndex,
             long applyLagMillis,
-            Map<String, String> members)
+            Map<String, String> members,
+            @Nullable NodeIdentity identity)
             implements RelayMessage {
         public static final Duration INTERVAL = Duration.ofMillis(100);
     }
+
+    /**
+     * Identifies the data of a group.
+     *
+     * @param id the group id of one generation; null on an empty node, or if the router does not know it
+     */
+    record GroupIdentity(String name, @Nullable String id) {
+        /** Returns whether a router that asks for this group may use a node that holds {@code held}. */
+        public boolean acceptsGroup(GroupIdentity held) {
+            return name.equals(held.name) && (id == null || id.equals(held.id));
+        }
+    }
+
+    /** What a node holds. {@code namedGeneration} is the one that it was told to use, in the text form of the cluster file. */
+    record NodeIdentity(
+            GroupIdentity group, long epoch, @Nullable String namedGeneration) {}
 
     /**
      * Opens or continues a client's session. The node answers {@link Attached} or {@link Refusal}.
@@ -45,7 +64,7 @@ public sealed interface RelayMessage {
      * @param epoch the only epoch in which this stream may run statements, or {@link #READ_ONLY}
      * @param proof checked at each attachment, so that a revoked password ends the session on every node
      * @param idleMillis for how long the client has had no command, which counts toward its wait_timeout
-     * @param acceptsActivity whether the router knows {@link Activity}, which those of earlier releases do not
+     * @param group the data that the node must hold; null from a router of release 0.2.0
      */
     record Attach(
             long sessionId,
@@ -55,13 +74,13 @@ public sealed interface RelayMessage {
             PasswordProof proof,
             SessionState state,
             long idleMillis,
-            boolean acceptsActivity)
+            @Nullable GroupIdentity group)
             implements RelayMessage {
         public static final long READ_ONLY = 0;
 
         public Attach(
                 long sessionId, int generation, long epoch, Login login, PasswordProof proof, SessionState state) {
-            this(sessionId, generation, epoch, login, proof, state, 0, false);
+            this(sessionId, generation, epoch, login, proof, state, 0, null);
         }
 
         /**
@@ -80,7 +99,7 @@ public sealed interface RelayMessage {
                     state.lastInsertId(),
                     state.observedIndex(),
                     Map.of());
-            return new Attach(sessionId, generation, epoch, login, proof, summary, idleMillis, acceptsActivity);
+            return new Attach(sessionId, generation, epoch, login, proof, summary, idleMillis, group);
         }
     }
 

@@ -12,6 +12,7 @@ import io.quorate.cluster.http.WebResponse;
 import io.quorate.cluster.security.TlsContexts;
 import io.quorate.migration.DiskSpace;
 import io.quorate.node.disk.DiskMeter;
+import io.quorate.node.identity.IdentityMonitor;
 import io.quorate.node.replica.FaultInjection;
 import io.quorate.node.replica.Replica;
 import io.quorate.replication.NodeId;
@@ -35,7 +36,7 @@ public final class AdminService {
             TlsContexts tls,
             TrafficMonitor traffic,
             DrainMarker drainMarker,
-            UsageMarker usageMarker,
+            IdentityMonitor identity,
             Supplier<List<GroupEvent>> events,
             Supplier<List<NodeStatus.Alert>> alerts,
             DiskSpace diskSpace,

@@ -35,7 +35,7 @@ final class StatusReader {
         NodeId primary = replication.roleState().primary();
         return new NodeStatus(
                 node.config().id(),
-                node.config().group(),
+                node.identity().getGroupName(),
                 state == State.EMPTY ? null : NodeStatus.formatGroupId(replication.groupId()),
                 state == State.RUNNING || state == State.PROMOTING ? NodeStatus.Role.PRIMARY : NodeStatus.Role.REPLICA,
                 state,
@@ -58,7 +58,7 @@ final class StatusReader {
                 node.alerts().get(),
                 measureResources(replication),
                 node.traffic().sampleTraffic(),
-                node.usageMarker().getUsage());
+                node.identity().findNamedGeneration());
     }
 
     private NodeStatus.Resources measureResources(ReplicationStatus replication) {
@@ -96,7 +96,7 @@ final class StatusReader {
         return applyLag.compareTo(LAG_THRESHOLD) > 0 ? State.LAGGING : State.STREAMING;
     }
 
-    static GroupMember describeMember(Member member) {
+    private static GroupMember describeMember(Member member) {
         return GroupMember.decodeDescriptor(member.id().name(), member.descriptor(), member.voter());
     }
 }

@@ -4,6 +4,7 @@ import io.quorate.cluster.NodeConfig;
 import io.quorate.cluster.OperationException;
 import io.quorate.cluster.WitnessDirectory;
 import io.quorate.cluster.admin.GroupMember;
+import io.quorate.cluster.admin.NodeStatus;
 import io.quorate.migration.StoredMigrations;
 import io.quorate.node.DataDirectory;
 import io.quorate.node.NodeStorage;
@@ -32,6 +33,9 @@ import java.util.stream.Stream;
 
 /** The operations of {@code quorate backup}. They run in the command's process. */
 public final class Backups {
+    /** {@code groupId} is the identity that a restore has given to the group. */
+    public record RestoreResult(BackupManifest manifest, String groupId) {}
+
     private Backups() {}
 
     /** Reads every file, row and index entry of a backup without changing it. */
@@ -46,7 +50,7 @@ public final class Backups {
     }
 
     /** Makes a stopped, empty node the only voter of a group with a new identity and the backup's tables. */
-    public static BackupManifest restoreBackup(RestoreRequest request) throws IOException {
+    public static RestoreResult restoreBackup(RestoreRequest request) throws IOException {
         Path directory = request.directory();
         NodeConfig node = request.node();
         UUID clusterId = request.clusterId();
@@ -86,8 +90,9 @@ public final class Backups {
                             manifest.epoch(), SuccessionClock.waitForNextSecond(), base, new SecureRandom()));
             storage.getStore().getApplier().installSnapshot(snapshot);
             storage.getLogFiles().markRestored();
+            return new RestoreResult(
+                    manifest, NodeStatus.formatGroupId(storage.getLogFiles().getGroupId()));
         }
-        return manifest;
     }
 
     /** Group ids are not compared, because every recovery and restore changes them. */

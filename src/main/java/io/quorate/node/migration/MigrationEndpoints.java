@@ -33,7 +33,6 @@ final class MigrationEndpoints {
     private final MigrationSubmitter submitter;
     private final MigrationDescriber describer;
     private final RolloutFences fences;
-    private volatile Runnable submissionListener = () -> {};
 
     MigrationEndpoints(
             CommitService commitService,
@@ -52,8 +51,7 @@ final class MigrationEndpoints {
         this.fences = fences;
     }
 
-    void registerEndpoints(HttpRoutes routes, DryRunner dryRunner, Runnable listener) {
-        submissionListener = listener;
+    void registerEndpoints(HttpRoutes routes, DryRunner dryRunner) {
         routes.addEndpoint(
                 MigrationApi.START,
                 request -> runOnPrimary(epoch -> fences.runFenced(
@@ -96,7 +94,9 @@ final class MigrationEndpoints {
                 migrations.get().findById(request.id()).map(Migration::spec).orElse(null);
         if (existing == null) {
             Controls controls = new Controls(false, request.maxRowsPerSecond(), request.postponeCutOver());
-            submitMigration(epoch, createCheckedSpec(request), controls, fence, request.rolloutRevision());
+            submitter
+                    .submitMigration(epoch, createCheckedSpec(request), controls, fence)
+                    .join();
         } else if (!existing.statement().equals(request.statement().strip())
                 || !existing.defaultDatabase().equals(request.database())) {
             throw OperationException.ofRefusal(
@@ -138,7 +138,7 @@ final class MigrationEndpoints {
                         fence,
                         new MigrationEntry.Control(
                                 id, Controls.Action.valueOf(request.action().name()), request.maxRowsPerSecond()));
-            case CANCEL -> cancelMigration(epoch, migration, fence, request.rolloutRevision());
+            case CANCEL -> cancelMigration(epoch, migration, fence);
             case RETRY -> commitControl(epoch, id, fence, createRetry(migration, request.acceptDataLoss()));
             case REVERT -> revertMigration(epoch, request, fence);
         };
@@ -151,11 +151,9 @@ final class MigrationEndpoints {
         return new MigrationEntry.Retry(spec.id(), migration.attempt(), Instant.now(), spec.dataLossPolicy());
     }
 
-    private GroupMigration cancelMigration(
-            long epoch, Migration migration, UnaryOperator<MigrationEntry> fence, long rolloutRevision) {
+    private GroupMigration cancelMigration(long epoch, Migration migration, UnaryOperator<MigrationEntry> fence) {
         String id = migration.spec().id();
-        boolean isChangePredicted = rolloutRevision == 0 && planner.predictsChangeAfterCancel(migration.spec());
-        GroupMigration cancelled = commitControl(
+        return commitControl(
                 epoch,
                 id,
                 fence,
@@ -165,10 +163,6 @@ final class MigrationEndpoints {
                         Instant.now(),
                         ErrorCode.QUERY_INTERRUPTED,
                         "Migration " + id + " was cancelled by an operator"));
-        if (isChangePredicted) {
-            submissionListener.run();
-        }
-        return cancelled;
     }
 
     private GroupMigration commitControl(
@@ -212,40 +206,15 @@ final class MigrationEndpoints {
                 .isEmpty()) {
             // A revert that has to queue is not planned at its submission, but an impossible one is refused now.
             planner.planChange(spec, Instant.now());
-            submitMigration(
-                    epoch,
-                    createCheckedInverse(request.id(), request.acceptDataLoss()),
-                    createRevertControls(request),
-                    fence,
-                    request.rolloutRevision());
+            submitter
+                    .submitMigration(
+                            epoch,
+                            createCheckedInverse(request.id(), request.acceptDataLoss()),
+                            createRevertControls(request),
+                            fence)
+                    .join();
         }
         return showMigration(spec.id());
-    }
-
-    private void submitMigration(
-            long epoch,
-            MigrationSpec spec,
-            Controls controls,
-            UnaryOperator<MigrationEntry> fence,
-            long rolloutRevision) {
-        long previousCounter = planner.getNextAutoIncrement(spec);
-        boolean isChangePredicted = rolloutRevision == 0 && planner.predictsChange(spec);
-        submitter.submitMigration(epoch, spec, controls, fence).join();
-        if (rolloutRevision == 0 && mayChangeTable(spec, previousCounter, isChangePredicted)) {
-            submissionListener.run();
-        }
-    }
-
-    /** A queued migration has no plan yet, so {@code isChangePredicted} decides. */
-    private boolean mayChangeTable(MigrationSpec spec, long previousCounter, boolean isChangePredicted) {
-        return switch (getMigration(spec.id()).stage()) {
-            case Stage.Queued _ -> isChangePredicted;
-            case Stage.Running running ->
-                running.plan().changesDefinition() || running.plan().autoIncrement() != 0;
-            case Stage.Completed completed ->
-                completed.build().plan().changesDefinition() || planner.getNextAutoIncrement(spec) != previousCounter;
-            case Stage.RolledBack _ -> false;
-        };
     }
 
     GroupMigration showMigration(String id) {

@@ -37,15 +37,10 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /** Plans a migration against the current catalog, and checks that it can run. Failures are {@code SqlException}s. */
 final class MigrationPlanner {
@@ -108,10 +103,6 @@ final class MigrationPlanner {
         return plan.getMethod() != MigrationPlan.Method.METADATA && reports.isVoterCatchingUp();
     }
 
-    long getNextAutoIncrement(MigrationSpec spec) {
-        return store.getNextAutoIncrement(spec.tableId());
-    }
-
     /**
      * Returns {@code spec} with the policy for an operator's start, retry or revert. The log cannot record one before group
      * version 4, so a change that may lose data is then refused unless that is accepted.
@@ -151,45 +142,11 @@ final class MigrationPlanner {
         return layouts;
     }
 
-    /** Returns whether {@code spec} may change its table once the unfinished migrations of that table have completed. */
-    boolean predictsChange(MigrationSpec spec) {
-        List<MigrationSpec> queue = Stream.concat(listUnfinished(spec.tableId()).stream(), Stream.of(spec))
-                .toList();
-        return predictChangingIds(spec.tableId(), queue).contains(spec.id());
-    }
-
-    /** Returns whether a queued migration that would change nothing may change its table once {@code spec} is cancelled. */
-    boolean predictsChangeAfterCancel(MigrationSpec spec) {
-        List<MigrationSpec> queue = listUnfinished(spec.tableId());
-        List<MigrationSpec> remaining =
-                queue.stream().filter(other -> !other.id().equals(spec.id())).toList();
-        return !predictChangingIds(spec.tableId(), queue).containsAll(predictChangingIds(spec.tableId(), remaining));
-    }
-
     private List<MigrationSpec> listUnfinished(long tableId) {
         return migrations.get().listUnfinished().stream()
                 .map(Migration::spec)
                 .filter(spec -> spec.tableId() == tableId)
                 .toList();
-    }
-
-    /** A cut-over moves a change from the migrations to the catalog, so {@code queue} is read before the catalog. */
-    private Set<String> predictChangingIds(long tableId, List<MigrationSpec> queue) {
-        TableDefinition stored = store.getCatalog().findTable(tableId);
-        if (stored == null) {
-            return Set.of();
-        }
-        TableDefinition table = RowNumberColumn.removeFrom(stored);
-        LongSupplier unusedKeyspaceIds = new AtomicLong(Long.MAX_VALUE)::getAndDecrement;
-        Set<String> changingIds = new HashSet<>();
-        for (MigrationSpec spec : queue) {
-            Optional<TableDefinition> target = predictTarget(spec, table);
-            if (target.isPresent()) {
-                changingIds.add(spec.id());
-                table = target.get().assignKeyspaceIds(unusedKeyspaceIds);
-            }
-        }
-        return changingIds;
     }
 
     /** Returns nothing if {@code spec} is invalid for {@code source}, or changes neither it nor its counter. */

@@ -144,9 +144,8 @@ public final class MigrationService implements AutoCloseable {
                 && builds.listReports().stream().anyMatch(report -> !report.isReady() && !report.isFailed());
     }
 
-    /** {@code submissionListener} runs for each new migration or revert that may change a table, except a rollout's. */
-    public void registerEndpoints(HttpRoutes routes, Runnable submissionListener) {
-        endpoints.registerEndpoints(routes, dryRunner, submissionListener);
+    public void registerEndpoints(HttpRoutes routes) {
+        endpoints.registerEndpoints(routes, dryRunner);
     }
 
     public void start() {

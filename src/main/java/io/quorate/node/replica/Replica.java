@@ -1,5 +1,6 @@
 package io.quorate.node.replica;
 
+import io.quorate.replication.GroupSelection;
 import io.quorate.replication.Membership;
 import io.quorate.replication.MembershipChange;
 import io.quorate.replication.NodeId;
@@ -61,8 +62,8 @@ public interface Replica {
 
     CompletableFuture<OperationResult> recoverGroup(RecoveryRequest request);
 
-    /** Calls {@link io.quorate.replication.ReplicationProtocol#retireFromGroup}, and returns the status after it. */
-    CompletableFuture<ReplicationStatus> retireFromGroup(long groupId, NodeId successorMember);
+    /** Calls {@link io.quorate.replication.ReplicationProtocol#setGroupSelection}, and returns the status after it. */
+    CompletableFuture<ReplicationStatus> setGroupSelection(GroupSelection selection);
 
     /** Installs a peer's tables unless apply reaches {@code minimumIndex} first. */
     void requestSnapshot(long minimumIndex);

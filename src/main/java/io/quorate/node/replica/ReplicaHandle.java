@@ -3,6 +3,7 @@ package io.quorate.node.replica;
 import io.quorate.cluster.Address;
 import io.quorate.cluster.admin.GroupMember;
 import io.quorate.node.peer.PeerTransport;
+import io.quorate.replication.GroupSelection;
 import io.quorate.replication.Member;
 import io.quorate.replication.Membership;
 import io.quorate.replication.MembershipChange;
@@ -132,9 +133,9 @@ final class ReplicaHandle implements Replica, FaultInjection {
     }
 
     @Override
-    public CompletableFuture<ReplicationStatus> retireFromGroup(long groupId, NodeId successorMember) {
+    public CompletableFuture<ReplicationStatus> setGroupSelection(GroupSelection selection) {
         return callProtocol(callback -> {
-            protocol.retireFromGroup(groupId, successorMember);
+            protocol.setGroupSelection(selection);
             callback.accept(protocol.getStatus());
         });
     }

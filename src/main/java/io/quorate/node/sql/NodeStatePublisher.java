@@ -64,6 +64,7 @@ final class NodeStatePublisher {
                         && !backend.drainMarker().isDrained(),
                 backend.store().getServedIndex(),
                 replica.getApplyLag().toMillis(),
-                members)));
+                members,
+                backend.identity().get())));
     }
 }

@@ -277,7 +277,7 @@ final class RelaySession implements ResponseTarget {
             commandPayload = request.command().payload();
         }
         running = true;
-        reportsActivity = attach.acceptsActivity() && request.retryAfterIndex() != Request.FIRST_ATTEMPT;
+        reportsActivity = request.retryAfterIndex() != Request.FIRST_ATTEMPT;
         reportActivity(true);
         migrationReplayed = false;
         wasReadable = attach.epoch() != Attach.READ_ONLY || isReadable();

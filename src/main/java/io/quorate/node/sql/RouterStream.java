@@ -62,6 +62,15 @@ final class RouterStream implements CommandHandler {
 
     private @Nullable String findRefusal(RelayMessage.Attach attach) {
         SqlListener.Backend backend = context.backend();
+        RelayMessage.GroupIdentity held = backend.identity().get().group();
+        if (attach.group() != null && !attach.group().acceptsGroup(held)) {
+            return "it holds group=%s group_id=%s, expected group=%s group_id=%s"
+                    .formatted(
+                            held.name(),
+                            held.id(),
+                            attach.group().name(),
+                            attach.group().id());
+        }
         if (attach.epoch() != RelayMessage.Attach.READ_ONLY) {
             return attach.epoch() == backend.commits().getWritableEpoch()
                     ? null

@@ -81,11 +81,7 @@ final class ServerStatement {
         int parameterCount = in.readVarInt();
         byte[] parameterTypes = in.readSizedBytes();
         String longDataFailure = in.readString();
-        // Release 0.1.0 neither writes nor reads the mode.
-        LexicalMode mode = in.hasRemaining()
-                ? new LexicalMode(in.readBoolean(), in.readBoolean(), in.readBoolean())
-                : session.getLexicalMode();
-        // Releases 0.1.0 and 6b45cd6 neither write nor read the collation.
+        LexicalMode mode = new LexicalMode(in.readBoolean(), in.readBoolean(), in.readBoolean());
         Collation collation =
                 in.hasRemaining() ? Collation.findByName(in.readString()).orElse(null) : null;
         PreparedStatement.Source source =

@@ -27,6 +27,7 @@ import io.quorate.store.Store;
 import java.util.List;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /** Serves the MySQL protocol to clients and routers, on event loops of its own. */
 public final class SqlListener implements AutoCloseable {
@@ -42,7 +43,8 @@ public final class SqlListener implements AutoCloseable {
             AccountRegistry accounts,
             Pacer pacer,
             TrafficMonitor traffic,
-            DrainMarker drainMarker) {}
+            DrainMarker drainMarker,
+            Supplier<RelayMessage.NodeIdentity> identity) {}
 
     private final ListenerContext context;
     private final NodeStatePublisher publisher;

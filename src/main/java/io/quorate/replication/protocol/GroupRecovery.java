@@ -43,13 +43,13 @@ final class GroupRecovery {
         requestDeadlineMillis = node.nowMillis + 4L * node.settings.primaryTimeoutMillis();
     }
 
-    /** Returns whether the group was recovered in this call. {@code waiters} then answer the request. */
-    boolean poll(RoleHandler role, PromotionWaiters waiters) {
+    /** Returns whether the group was recovered in this call. {@code waiters} then answer the request. A suspended node counts as one without a majority. */
+    boolean poll(RoleHandler role, boolean isSuspended, PromotionWaiters waiters) {
         Consumer<OperationResult> callback = pendingRequest;
         if (callback == null) {
             return false;
         }
-        boolean majorityLost = role instanceof ReplicaRole replica && replica.hasLostMajority();
+        boolean majorityLost = isSuspended || (role instanceof ReplicaRole replica && replica.hasLostMajority());
         if (!majorityLost && node.nowMillis < requestDeadlineMillis) {
             return false;
         }
@@ -113,17 +113,11 @@ final class GroupRecovery {
             node.send(sender, new ProbeReply(0, false, node.createReport()));
         }
         // A successor starts on a member. Any other sender may be left over from a group that this one has replaced.
-        return node.getMembership().findMember(sender) != null
-                && Succession.isSuccessor(envelope.epoch(), node.getEpoch())
-                && retireFromGroup(node.getGroupId(), sender);
-    }
-
-    /** Returns whether this call has retired the node, which it does only if the node is still in {@code groupId}. */
-    boolean retireFromGroup(long groupId, NodeId foreignMember) {
-        if (successorMember != null || groupId != node.getGroupId()) {
+        if (node.getMembership().findMember(sender) == null
+                || !Succession.isSuccessor(envelope.epoch(), node.getEpoch())) {
             return false;
         }
-        successorMember = foreignMember;
+        successorMember = sender;
         node.trust.markStale(node.trust.getNonce());
         return true;
     }

@@ -1,6 +1,7 @@
 package io.quorate.replication.protocol;
 
 import io.quorate.replication.DurableState;
+import io.quorate.replication.GroupSelection;
 import io.quorate.replication.LogStorage;
 import io.quorate.replication.Member;
 import io.quorate.replication.Membership;
@@ -40,6 +41,7 @@ public final class ReplicationEngine implements ReplicationProtocol {
     private final NodeContext node;
     private final PromotionWaiters waiters;
     private final GroupRecovery recovery;
+    private GroupSelection selection = GroupSelection.NONE;
     private RoleHandler role;
     private @Nullable GroupCreation creation;
     private @Nullable RoleState publishedState;
@@ -79,23 +81,25 @@ public final class ReplicationEngine implements ReplicationProtocol {
         if (creation != null && creation.poll(waiters)) {
             creation = null;
         }
-        if (recovery.poll(role, waiters)) {
+        if (recovery.poll(role, isSuspended(), waiters)) {
             transitionTo(ReplicaRole.startProbing(node, "recovery from " + node.id));
         }
         if (!node.isAwaitingSnapshot()) {
             node.log.recordTablesAtBase();
             node.trust.completeReadmission();
         }
-        RoleHandler polledRole;
-        do {
+        RoleHandler polledRole = null;
+        while (role != polledRole && !isSuspended()) {
             polledRole = role;
             transitionTo(role.poll());
-        } while (role != polledRole);
+        }
         node.log.requestSync(node.nowMillis);
         publishMembership();
         publishExclusion();
         waiters.poll(publishRoleState(), this::findProblem);
-        return Math.clamp(role.getDeadlineMillis() - node.nowMillis, 1, heartbeatIntervalMillis);
+        return isSuspended()
+                ? heartbeatIntervalMillis
+                : Math.clamp(role.getDeadlineMillis() - node.nowMillis, 1, heartbeatIntervalMillis);
     }
 
     private void resumeSnapshot() {
@@ -111,6 +115,11 @@ public final class ReplicationEngine implements ReplicationProtocol {
     @Override
     public void onMessage(NodeId sender, Envelope envelope) {
         node.downPeers.remove(sender);
+        // A suspended node does not even answer probes, because its epoch could retire the selected group.
+        if (isSuspended()
+                || (node.getGroupId() == DurableState.NO_GROUP && !selection.allowsJoining(envelope.groupId()))) {
+            return;
+        }
         onMessageOfAnyGroup(sender, envelope);
         if (envelope.groupId() == DurableState.NO_GROUP
                 || node.getGroupId() == DurableState.NO_GROUP
@@ -119,23 +128,29 @@ public final class ReplicationEngine implements ReplicationProtocol {
         }
         if (envelope.groupId() == node.getGroupId()) {
             onGroupMessage(sender, envelope);
-        } else if (recovery.onForeignMessage(sender, envelope)) {
-            publishRetirement();
+        } else if (!selection.isNamed() && recovery.onForeignMessage(sender, envelope)) {
+            giveUpRole(recovery.describeRetirement());
         }
     }
 
     @Override
-    public void retireFromGroup(long groupId, NodeId successorMember) {
-        if (recovery.retireFromGroup(groupId, successorMember)) {
-            publishRetirement();
-            publishExclusion();
+    public void setGroupSelection(GroupSelection newSelection) {
+        selection = newSelection;
+        String refusal = selection.findRefusal(node.getGroupId());
+        if (refusal != null) {
+            giveUpRole(refusal);
         }
+        publishExclusion();
     }
 
-    private void publishRetirement() {
+    private boolean isSuspended() {
+        return selection.findRefusal(node.getGroupId()) != null;
+    }
+
+    private void giveUpRole(String cause) {
         // The cause tells the operator what to do, so it is published even if the role state is unchanged.
         publishedState = null;
-        transitionTo(ReplicaRole.startProbing(node, recovery.describeRetirement()));
+        transitionTo(ReplicaRole.startProbing(node, cause));
     }
 
     /** Answers probes and gives an empty node its group identity. Neither needs the identities to match. */
@@ -405,6 +420,9 @@ public final class ReplicationEngine implements ReplicationProtocol {
     }
 
     private @Nullable String findExclusionReason() {
+        if (isSuspended()) {
+            return selection.findRefusal(node.getGroupId());
+        }
         if (recovery.isRetired()) {
             return recovery.describeRetirement();
         }

@@ -22,7 +22,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The objects that all sessions of a node share. Thread-safe. */
@@ -33,7 +32,6 @@ public final class EngineServices {
     private static final double HIGH_MEMORY_POOL_USAGE = 0.1;
 
     final Store store;
-    volatile Consumer<String> writeListener = _ -> {};
     final CommitService commitService;
     final DdlExecutor ddl;
     final MetadataService metadata;
@@ -103,9 +101,5 @@ public final class EngineServices {
     public void close() {
         sessions.values().forEach(SqlSession::cancelStatement);
         workers.shutdown();
-    }
-
-    public void setWriteListener(Consumer<String> listener) {
-        writeListener = listener;
     }
 }

@@ -46,7 +46,6 @@ final class SessionTransactions {
     private final TransactionDrain drain;
     private final SessionState state;
     private final BooleanSupplier isReplicaSession;
-    private final Runnable writeListener;
     private final Executor eventLoop;
     private final Executor workers;
     private final List<Savepoint> savepoints = new ArrayList<>();
@@ -69,7 +68,6 @@ final class SessionTransactions {
         this.isReplicaSession = isReplicaSession;
         lockOwner = new LockOwner(options.connectionId());
         workers = services.workers;
-        writeListener = () -> services.writeListener.accept(options.user());
         manager = services.getTransactions();
         locks = new SessionLocks(manager, services.store);
         importSnapshots = new ImportSnapshots(manager, services.store, lockOwner);
@@ -241,9 +239,6 @@ final class SessionTransactions {
         CompletableFuture<@Nullable Void> outcome = ExecutionControl.COMPLETED;
         try {
             if (transaction != null) {
-                if (transaction.hasWrites()) {
-                    writeListener.run();
-                }
                 outcome = transaction.commit(result, requester, isLarge() ? workers : eventLoop);
             }
         } catch (Suspension e) {

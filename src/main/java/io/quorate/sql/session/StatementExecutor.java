@@ -282,11 +282,7 @@ final class StatementExecutor {
         try (var _ = execution.lockSchema()) {
             boolean databaseExisted = hasCurrentDatabase();
             session.ddlStarted = true;
-            SchemaState previousState = SchemaState.readState(session.services.store);
             UpdateResult result = session.services.ddl.execute(text, execution);
-            if (!SchemaState.readState(session.services.store).equals(previousState)) {
-                session.services.writeListener.accept(session.options.user());
-            }
             if (databaseExisted && !hasCurrentDatabase()) {
                 session.state.setDatabase(null);
             }

@@ -14,7 +14,8 @@ public enum PayloadKind {
     GROUP_VERSION(5),
     CHECK(6),
     IMPORT(7),
-    RETENTION_HOLD(8);
+    RETENTION_HOLD(8),
+    GROUP_NAME(9);
 
     private static final List<PayloadKind> KINDS = List.of(values());
 

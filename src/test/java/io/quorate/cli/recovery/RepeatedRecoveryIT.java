@@ -7,238 +7,202 @@ import static io.quorate.testing.SqlAssertions.queryLong;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.quorate.cluster.Deadline;
-import io.quorate.cluster.RouterConfig;
+import io.quorate.cluster.ClusterConfig;
+import io.quorate.cluster.ClusterFile;
 import io.quorate.cluster.admin.Empty;
 import io.quorate.cluster.admin.NodeApi;
+import io.quorate.cluster.admin.NodeStatus;
+import io.quorate.cluster.local.LaunchOptions;
+import io.quorate.cluster.local.LocalCluster;
+import io.quorate.cluster.local.LocalProcess;
 import io.quorate.cluster.security.Credentials;
 import io.quorate.testing.ClusterFixture;
-import io.quorate.testing.ExpectedFailure;
+import io.quorate.testing.CommandResult;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The sole member of a recovery returns after a later recovery or restore. */
+/** The nodes of a first recovery return after a second recovery or restore. */
 class RepeatedRecoveryIT {
-    private static final String OLD_ID = "g1-n1";
-    private static final String CURRENT_ID = "g1-n2";
-    private static final String ABANDONED_ID = "g1-n2";
+    private static final String FIRST_ID = "g1-n1";
+    private static final String SECOND_ID = "g1-n2";
     private static final String ADDED_ID = "g1-n3";
-    private static final Duration ROUTER_UPDATE_TIME = Duration.ofSeconds(2);
+    private static final String ROUTER_ID = "r1";
+    private static final String REPLACED = "the group was recovered or restored without node ";
+    private static final int FIRST_ROW_COUNT = 5000;
+    private static final int SECOND_ROW_COUNT = 5010;
 
     @RegisterExtension
     final ClusterFixture cluster = new ClusterFixture(1).withRouters(1);
 
+    private RecoveryFixture table;
+    private String backup;
+
+    /** Starts processes with the cluster file as it was after the first recovery. */
+    private LocalCluster outdatedHosts;
+
+    @BeforeEach
+    void recoverFromFirstNode() throws SQLException {
+        table = new RecoveryFixture(cluster);
+        table.assertCompleteOnEveryMember();
+        backup = cluster.getCluster().getDirectory().resolve("backup").toString();
+        cluster.runCommand("backup", "create", GROUP, backup).assertExitCode(0);
+        table.listVoterIds().stream().filter(id -> !id.equals(FIRST_ID)).forEach(this::killProcess);
+        recoverFrom(FIRST_ID).assertExitCode(0);
+        Path directory = cluster.getCluster().getDirectory().resolve("outdated");
+        ClusterConfig config = ClusterFile.read(cluster.getConfig().file());
+        ClusterFile.write(new ClusterConfig(
+                directory.resolve("cluster.yaml"),
+                config.credentialsDirectory(),
+                config.memoryProfile(),
+                config.nodeMemory(),
+                config.logRetention(),
+                config.coordinatorGroup(),
+                config.groups(),
+                config.routers(),
+                config.coordinators()));
+        outdatedHosts = LocalCluster.open(directory, LaunchOptions.forTemporaryCluster());
+    }
+
+    @AfterEach
+    void stopOutdatedHosts() {
+        if (outdatedHosts != null) {
+            outdatedHosts.listProcesses().forEach(LocalProcess::kill);
+            outdatedHosts.close();
+        }
+    }
+
     @ParameterizedTest(name = "isRestore={0}")
     @ValueSource(booleans = {false, true})
-    void followsLatestRecoveryOrRestore(boolean isRestore) throws SQLException {
-        RecoveryFixture table = new RecoveryFixture(cluster);
-        table.assertCompleteOnEveryMember();
-        String backup = cluster.getCluster().getDirectory().resolve("backup").toString();
-        cluster.runCommand("backup", "create", GROUP, backup).assertExitCode(0);
-        recoverAndKillOldNode(table);
+    void followsOnlyGenerationOfClusterFile(boolean isRestore) throws SQLException {
+        try (Connection session = connectToRouter()) {
+            killProcess(FIRST_ID);
+            createSecondGeneration(isRestore);
+
+            waitForRowsThroughRouter(SECOND_ROW_COUNT);
+            assertThat(catchThrowable(() -> countRows(session)))
+                    .as("a session of the first generation")
+                    .isInstanceOf(SQLException.class);
+        }
+        cluster.getProcess(SECOND_ID).pause();
+        cluster.startProcess(FIRST_ID);
+
+        assertRefused(FIRST_ID, REPLACED + FIRST_ID);
+        assertSqlError(1290, () -> connectToRouter().close());
+
+        cluster.getProcess(SECOND_ID).resume();
+
+        waitForRowsThroughRouter(SECOND_ROW_COUNT);
+        assertThat(readPrimaryStatus().id()).isEqualTo(SECOND_ID);
+        assertThat(cluster.runCommand("status", GROUP).stdout())
+                .contains("nodes=[" + FIRST_ID + "] hold the data of another recovery or restore");
+        recoverFrom(FIRST_ID).assertExitCode(3);
+
+        killProcess(SECOND_ID);
+        recoverFrom(FIRST_ID).assertExitCode(0);
+        cluster.startProcess(SECOND_ID);
+
+        assertRefused(SECOND_ID, REPLACED + SECOND_ID);
+        waitForRowsThroughRouter(FIRST_ROW_COUNT);
+    }
+
+    @Test
+    void refusesRestartedSoleMemberWithOutdatedFile() throws SQLException {
+        killProcess(FIRST_ID);
+        createSecondGeneration(false);
+        killProcess(SECOND_ID);
+
+        outdatedHosts.startProcess(FIRST_ID, ClusterFixture.TIMEOUT);
+
+        assertRefused(FIRST_ID, "has restarted as the only member");
+
+        List.of(SECOND_ID, ADDED_ID).forEach(cluster::startProcess);
+
+        assertRefused(FIRST_ID, REPLACED + FIRST_ID);
+        waitForRowsThroughRouter(SECOND_ROW_COUNT);
+    }
+
+    @Test
+    void refusesRebuiltGroupWithOutdatedFiles() throws SQLException {
+        table.addEmptyNodes(List.of(ADDED_ID));
+        List<String> memberIds = List.of(FIRST_ID, ADDED_ID);
+        memberIds.forEach(this::killProcess);
+        killProcess(ROUTER_ID);
+        createSecondGeneration(true);
+
+        memberIds.forEach(id -> outdatedHosts.startProcess(id, ClusterFixture.TIMEOUT));
+        outdatedHosts.startProcess(ROUTER_ID, ClusterFixture.TIMEOUT);
+
+        memberIds.forEach(id -> assertRefused(id, REPLACED + id));
+        waitForRowsThroughRouter(SECOND_ROW_COUNT);
+        assertThat(outdatedHosts
+                        .getClient()
+                        .readGroup(outdatedHosts.getConfig().getGroup(GROUP))
+                        .findPrimary())
+                .hasValueSatisfying(primary -> assertThat(primary.id()).isEqualTo(SECOND_ID));
+    }
+
+    /** Release 0.2.0 leaves such a file. */
+    @Test
+    void refusesBothGenerationsUntilFileNamesOne() throws SQLException, IOException {
+        String firstGroupId = readPrimaryStatus().groupId();
+        killProcess(FIRST_ID);
+        createSecondGeneration(true);
+        List.of(SECOND_ID, ROUTER_ID).forEach(this::killProcess);
+        editClusterFile(text -> text.replaceAll(" *generation: .*\n", ""));
+
+        List.of(FIRST_ID, SECOND_ID, ADDED_ID, ROUTER_ID).forEach(cluster::startProcess);
+
+        String remedy = "set 'generation: 1-GROUP_ID'";
+        List.of(FIRST_ID, SECOND_ID).forEach(id -> assertRefused(id, remedy));
+        assertThat(catchThrowable(() -> connectToRouter().close())).hasMessageContaining(remedy);
+        assertThat(cluster.runCommand("status", GROUP).stdout()).contains(remedy, firstGroupId);
+
+        editClusterFile(text -> text.replace("    nodes:", "    generation: 1-" + firstGroupId + "\n    nodes:"));
+
+        waitForRowsThroughRouter(FIRST_ROW_COUNT);
+        assertRefused(SECOND_ID, REPLACED + SECOND_ID);
+    }
+
+    private void createSecondGeneration(boolean isRestore) throws SQLException {
         if (isRestore) {
-            table.eraseNode(CURRENT_ID);
-            cluster.runCommand("backup", "restore", backup, "--to", CURRENT_ID, "--single-copy")
+            table.eraseNode(SECOND_ID);
+            cluster.runCommand("backup", "restore", backup, "--to", SECOND_ID, "--single-copy")
                     .assertExitCode(0);
-            cluster.startProcess(CURRENT_ID);
+            cluster.startProcess(SECOND_ID);
         } else {
-            cluster.startProcess(CURRENT_ID);
-            recoverFrom(CURRENT_ID);
+            cluster.startProcess(SECOND_ID);
+            recoverFrom(SECOND_ID).assertExitCode(0);
         }
-        table.insertRows(10);
-        int expectedRowCount = table.readRows(CURRENT_ID).size();
-
-        cluster.startProcess(OLD_ID);
-
-        assertRetired(table, OLD_ID);
-        assertNewRouterFindsCurrentGroup(expectedRowCount);
-        assertThat(table.listVoterIds()).containsExactly(CURRENT_ID);
-        assertThat(readPrimaryId()).isEqualTo(CURRENT_ID);
-        assertThat(cluster.runCommand("status", GROUP).stdout())
-                .contains("nodes=[" + OLD_ID + "] hold the data of another recovery or restore")
-                .doesNotContain("empty");
-
-        table.addEmptyNodes(List.of(ADDED_ID));
-
-        assertRetired(table, OLD_ID);
-        table.addEmptyNodes(List.of(OLD_ID));
-        assertThat(table.listVoterIds()).hasSize(3);
-        table.assertCompleteOnEveryMember();
-        assertThat(countRowsThroughRouter()).isEqualTo(expectedRowCount);
+        table.insertRows(SECOND_ROW_COUNT - FIRST_ROW_COUNT);
     }
 
-    /** The recovery from {@code ABANDONED_ID} is the latest, but the group continues on {@code OLD_ID}. */
-    @Test
-    void prefersRebuiltGroupToAbandonedRecovery() throws SQLException {
-        RecoveryFixture table = new RecoveryFixture(cluster);
-        abandonLaterRecovery(table);
-        table.addEmptyNodes(List.of(ADDED_ID));
-        int expectedRowCount = table.readRows(OLD_ID).size();
-
-        cluster.startProcess(ABANDONED_ID);
-
-        assertThat(table.listVoterIds()).containsExactly(OLD_ID, ADDED_ID);
-        assertThat(readPrimaryId()).isEqualTo(OLD_ID);
-        assertThat(cluster.runCommand("status", GROUP).stdout())
-                .contains("nodes=[" + ABANDONED_ID + "] hold the data of another recovery or restore");
-        assertThat(countRowsThroughRouter()).as("the running router").isEqualTo(expectedRowCount);
-        restartRouter();
-        assertThat(countRowsWithDelayedReply(ABANDONED_ID)).as("a new router").isEqualTo(expectedRowCount);
-        restartRouter();
-        assertThat(countRowsThroughRouter()).as("a new router").isEqualTo(expectedRowCount);
-        assertRetired(table, ABANDONED_ID);
+    private CommandResult recoverFrom(String id) {
+        return cluster.runCommand("group", "recover", GROUP, "--from", id, "--accept-data-loss", "--single-copy");
     }
 
-    @Test
-    void keepsRouterOnWorkingSoleMember() throws SQLException {
-        RecoveryFixture table = new RecoveryFixture(cluster);
-        abandonLaterRecovery(table);
-        restartRouter();
-        int expectedRowCount = table.readRows(OLD_ID).size();
-        assertThat(countRowsThroughRouter()).isEqualTo(expectedRowCount);
-
-        cluster.startProcess(ABANDONED_ID);
-
-        Deadline deadline = Deadline.after(ROUTER_UPDATE_TIME);
-        while (!deadline.isExpired()) {
-            assertThat(countRowsThroughRouter()).isEqualTo(expectedRowCount);
-            deadline.sleepAtMost(Duration.ofMillis(100));
-        }
-        restartRouter();
-        assertThat(countRowsThroughRouter())
-                .as("a new router beside two sole members")
-                .isEqualTo(expectedRowCount);
-        assertRetired(table, ABANDONED_ID);
-        assertThat(table.listVoterIds()).containsExactly(OLD_ID);
+    private void editClusterFile(UnaryOperator<String> edit) throws IOException {
+        Path file = cluster.getConfig().file();
+        Files.writeString(file, edit.apply(Files.readString(file)));
     }
 
-    @Test
-    void keepsLastWrittenRecoveryAfterItsRestart() throws SQLException {
-        RecoveryFixture table = new RecoveryFixture(cluster);
-        abandonLaterRecovery(table);
-        Instant writeTime = Instant.now();
-        Path marker = cluster.getConfig().getNode(OLD_ID).dataDirectory().resolve("last-use");
-        ClusterFixture.waitUntil("a write's time is saved", () -> {
-            table.insertRows(1);
-            return Files.exists(marker)
-                    && Instant.parse(Files.readString(marker)).isAfter(writeTime);
-        });
-        cluster.getProcess(OLD_ID).kill();
-        startSoleMember(OLD_ID);
-
-        cluster.startProcess(ABANDONED_ID);
-
-        assertRetired(table, ABANDONED_ID);
-        assertThat(table.listVoterIds()).containsExactly(OLD_ID);
-        table.assertCompleteOnEveryMember();
+    private void killProcess(String id) {
+        cluster.getProcess(id).kill();
     }
 
-    @Test
-    void retiresEarlierRecoveryThatStartsFirst() throws SQLException {
-        RecoveryFixture table = new RecoveryFixture(cluster);
-        table.assertCompleteOnEveryMember();
-        recoverAndKillOldNode(table);
-        cluster.startProcess(CURRENT_ID);
-        recoverFrom(CURRENT_ID);
-        table.insertRows(10);
-        cluster.getProcess(CURRENT_ID).kill();
-        cluster.startProcess(OLD_ID);
-        Throwable error = catchThrowable(() -> table.readRows(cluster.waitForPrimary(GROUP)));
-        ExpectedFailure.assertStillFails(
-                "bug-former-sole-member-stays-primary",
-                () -> assertThat(error)
-                        .as("the error of a read while the successor is unreachable")
-                        .isNotNull());
-
-        long commitIndex = readCommitIndex();
-        ClusterFixture.waitUntil("the background check has committed", () -> readCommitIndex() > commitIndex);
-
-        startSoleMember(CURRENT_ID);
-
-        assertRetired(table, OLD_ID);
-        table.assertCompleteOnEveryMember();
-        cluster.getProcess(CURRENT_ID).kill();
-        cluster.getProcess(OLD_ID).kill();
-        cluster.startProcess(OLD_ID);
-        assertSqlError(1290, () -> table.readRows(OLD_ID));
-        recoverFrom(OLD_ID);
-        assertThat(table.readRows(OLD_ID)).hasSize(5000);
-    }
-
-    @Test
-    void retiresRestoreThatFirstStartsAfterLaterDdl() throws SQLException {
-        RecoveryFixture table = new RecoveryFixture(cluster);
-        table.assertCompleteOnEveryMember();
-        String backup = cluster.getCluster().getDirectory().resolve("backup").toString();
-        cluster.runCommand("backup", "create", GROUP, backup).assertExitCode(0);
-        recoverAndKillOldNode(table);
-        table.eraseNode(ABANDONED_ID);
-        cluster.runCommand("backup", "restore", backup, "--to", ABANDONED_ID, "--single-copy")
-                .assertExitCode(0);
-        startSoleMember(OLD_ID);
-        cluster.executeSql(GROUP, "CREATE TABLE shop.added (id INT PRIMARY KEY)");
-
-        cluster.startProcess(ABANDONED_ID);
-
-        assertRetired(table, ABANDONED_ID);
-        cluster.executeSql(GROUP, "SELECT * FROM shop.added");
-    }
-
-    /** The abandoned node takes a write while the rebuilt group is stopped, so both stay writable. */
-    @Test
-    void keepsRebuiltGroupBesideSoleMemberInUse() throws SQLException {
-        RecoveryFixture table = new RecoveryFixture(cluster);
-        abandonLaterRecovery(table);
-        table.addEmptyNodes(List.of(ADDED_ID));
-        int expectedRowCount = table.readRows(OLD_ID).size();
-        List<String> memberIds = List.of(OLD_ID, ADDED_ID);
-        memberIds.forEach(id -> cluster.getProcess(id).kill());
-        startSoleMember(ABANDONED_ID);
-        try (Connection connection = cluster.connectToNode(ABANDONED_ID)) {
-            executeSql(connection, "DELETE FROM shop.items WHERE id = 1");
-        }
-
-        memberIds.forEach(cluster::startProcess);
-
-        ClusterFixture.waitUntil(
-                "commands choose the rebuilt group", () -> table.listVoterIds().equals(memberIds));
-        table.assertCompleteOnEveryMember();
-        restartRouter();
-        assertThat(countRowsWithDelayedReply(ABANDONED_ID)).isEqualTo(expectedRowCount);
-        restartRouter();
-        cluster.getProcess(ABANDONED_ID).pause();
-        long startNanos = System.nanoTime();
-        assertThat(countRowsThroughRouter()).isEqualTo(expectedRowCount);
-        Duration loginTime = Duration.ofNanos(System.nanoTime() - startNanos);
-        cluster.getProcess(ABANDONED_ID).resume();
-        assertThat(loginTime).as("the wait for a reply of " + ABANDONED_ID).isGreaterThan(Duration.ofMillis(2500));
-        Deadline.after(ROUTER_UPDATE_TIME).sleepAtMost(ROUTER_UPDATE_TIME);
-        assertThat(countRowsThroughRouter()).as("a router in use").isEqualTo(expectedRowCount);
-    }
-
-    private long readCommitIndex() {
-        return cluster.getCluster()
-                .getClient()
-                .callPrimary(
-                        cluster.getConfig().getGroup(GROUP), NodeApi.STATUS, Empty.INSTANCE, ClusterFixture.TIMEOUT)
-                .commitIndex();
-    }
-
-    private void assertRetired(RecoveryFixture table, String id) {
-        table.waitForReadRefusal(
-                cluster.getConfig().getNode(id), "the group was recovered or restored without node " + id);
+    private void assertRefused(String id, String expectedReason) {
+        table.waitForReadRefusal(cluster.getConfig().getNode(id), expectedReason);
         assertSqlError(1290, () -> {
             try (Connection connection = cluster.connectToNode(id)) {
                 executeSql(connection, "DELETE FROM shop.items");
@@ -246,93 +210,35 @@ class RepeatedRecoveryIT {
         });
     }
 
-    /** Afterwards the router has last used {@code ABANDONED_ID}, which is stopped and lacks rows of {@code OLD_ID}. */
-    private void abandonLaterRecovery(RecoveryFixture table) throws SQLException {
-        table.assertCompleteOnEveryMember();
-        recoverAndKillOldNode(table);
-        cluster.startProcess(ABANDONED_ID);
-        recoverFrom(ABANDONED_ID);
-        countRowsThroughRouter();
-        cluster.getProcess(ABANDONED_ID).kill();
-        startSoleMember(OLD_ID);
-        table.insertRows(10);
+    /** The first answer that is no refusal must be the expected one. */
+    private void waitForRowsThroughRouter(int expectedRowCount) {
+        ClusterFixture.waitUntil("the router has a primary", () -> {
+            try (Connection connection = connectToRouter()) {
+                assertThat(countRows(connection)).isEqualTo(expectedRowCount);
+                return true;
+            } catch (SQLException e) {
+                assertThat(e.getErrorCode()).as(e.getMessage()).isEqualTo(1290);
+                return false;
+            }
+        });
     }
 
-    private void recoverAndKillOldNode(RecoveryFixture table) {
-        table.listVoterIds().stream()
-                .filter(id -> !id.equals(OLD_ID))
-                .forEach(id -> cluster.getProcess(id).kill());
-        recoverFrom(OLD_ID);
-        assertThat(readPrimaryId()).isEqualTo(OLD_ID);
-        cluster.getProcess(OLD_ID).kill();
+    private static long countRows(Connection connection) throws SQLException {
+        return queryLong(connection, "SELECT COUNT(*) FROM shop.items");
     }
 
-    private void startSoleMember(String id) {
-        cluster.startProcess(id);
-        ClusterFixture.waitUntil(
-                id + " is a primary",
-                () -> cluster.getCluster()
-                        .getClient()
-                        .getAdminClient()
-                        .findStatus(cluster.getConfig().getNode(id).httpAddress(), ClusterFixture.TIMEOUT)
-                        .orElseThrow()
-                        .isWritable());
-    }
-
-    private void restartRouter() {
-        String id = cluster.getConfig().getRouter(null).id();
-        cluster.getProcess(id).kill();
-        cluster.startProcess(id);
-    }
-
-    /** Pauses node {@code id} for a part of the time for which a router's first login waits. */
-    private long countRowsWithDelayedReply(String id) throws SQLException {
-        cluster.getProcess(id).pause();
-        var resumption = CompletableFuture.runAsync(
-                cluster.getProcess(id)::resume, CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS));
-        try {
-            return countRowsThroughRouter();
-        } finally {
-            resumption.join();
-        }
-    }
-
-    /** The router monitors the group from its first login, at which only the old node answers. */
-    private void assertNewRouterFindsCurrentGroup(int expectedRowCount) throws SQLException {
-        cluster.getProcess(CURRENT_ID).pause();
-        assertSqlError(1290, this::countRowsThroughRouter);
-        cluster.getProcess(CURRENT_ID).resume();
-
-        ClusterFixture.waitUntil(
-                "the router has a primary", () -> catchThrowable(this::countRowsThroughRouter) == null);
-        assertThat(countRowsThroughRouter())
-                .as("a router that started without " + CURRENT_ID)
-                .isEqualTo(expectedRowCount);
-        restartRouter();
-        assertThat(countRowsWithDelayedReply(CURRENT_ID)).isEqualTo(expectedRowCount);
-    }
-
-    private long countRowsThroughRouter() throws SQLException {
-        RouterConfig router = cluster.getConfig().getRouter(null);
-        try (Connection connection = DriverManager.getConnection(
-                "jdbc:mysql://" + router.writeAddress(),
+    private Connection connectToRouter() throws SQLException {
+        return DriverManager.getConnection(
+                "jdbc:mysql://" + cluster.getConfig().getRouter(ROUTER_ID).writeAddress(),
                 Credentials.ADMIN_USER,
-                cluster.getCluster().getCredentials().adminPassword())) {
-            return queryLong(connection, "SELECT COUNT(*) FROM shop.items");
-        }
+                cluster.getCluster().getCredentials().adminPassword());
     }
 
     /** Uses a long-lived client, as a coordinator does. */
-    private String readPrimaryId() {
+    private NodeStatus readPrimaryStatus() {
         return cluster.getCluster()
                 .getClient()
                 .callPrimary(
-                        cluster.getConfig().getGroup(GROUP), NodeApi.STATUS, Empty.INSTANCE, ClusterFixture.TIMEOUT)
-                .id();
-    }
-
-    private void recoverFrom(String id) {
-        cluster.runCommand("group", "recover", GROUP, "--from", id, "--accept-data-loss", "--single-copy")
-                .assertExitCode(0);
+                        cluster.getConfig().getGroup(GROUP), NodeApi.STATUS, Empty.INSTANCE, ClusterFixture.TIMEOUT);
     }
 }

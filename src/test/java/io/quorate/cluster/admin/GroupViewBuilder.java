@@ -60,7 +60,7 @@ public final class GroupViewBuilder {
 
     public GroupViewBuilder setFormerData(Integer... nodeNumbers) {
         withFormerData.addAll(List.of(nodeNumbers));
-        return setState(State.NO_PRIMARY, nodeNumbers).setTrust(Trust.STALE, nodeNumbers);
+        return this;
     }
 
     public GroupViewBuilder setDrained(Integer... nodeNumbers) {
@@ -130,11 +130,14 @@ public final class GroupViewBuilder {
         if (unreachable.contains(number)) {
             return new GroupView.NodeView(member, null, "connection refused");
         }
+        if (withFormerData.contains(number)) {
+            return new GroupView.NodeView(member, null, "group_id=0, log_index=10", true);
+        }
         State state = states.getOrDefault(number, State.STREAMING);
         NodeStatus status = new NodeStatus(
                 member.id(),
                 name,
-                withFormerData.contains(number) ? "0" : "1",
+                "1",
                 state == State.RUNNING ? NodeStatus.Role.PRIMARY : NodeStatus.Role.REPLICA,
                 state,
                 trusts.getOrDefault(number, Trust.VERIFIED),

@@ -112,7 +112,12 @@ class GroupReportTest {
     @Test
     void namesCommandThatAddsMissingMembersAfterRecovery() {
         GroupView recovered = new GroupView(
-                "g1", new GroupViewBuilder("g1").build().nodes().subList(0, 1), List.of("n2", "n3"), List.of());
+                "g1",
+                new GroupViewBuilder("g1").build().nodes().subList(0, 1),
+                List.of("n2", "n3"),
+                List.of(),
+                null,
+                List.of());
 
         assertThat(GroupReport.fromView(recovered).problems())
                 .extracting(Problem::command)
@@ -122,7 +127,8 @@ class GroupReportTest {
     @Test
     void advisesNoEmptyNodesIfEveryMemberIsStale() {
         group.setState(State.NO_PRIMARY, 1).setTrust(Trust.STALE, 1);
-        GroupView retired = new GroupView("g1", group.build().nodes().subList(0, 1), List.of("n2", "n3"), List.of());
+        GroupView retired = new GroupView(
+                "g1", group.build().nodes().subList(0, 1), List.of("n2", "n3"), List.of(), null, List.of());
 
         assertThat(GroupReport.fromView(retired).problems())
                 .extracting(Problem::description)

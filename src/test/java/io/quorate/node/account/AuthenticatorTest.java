@@ -1,12 +1,13 @@
 package io.quorate.node.account;
 
 import static io.quorate.mysql.TestPackets.assertFailsWith;
+import static io.quorate.mysql.auth.TestProofs.createProof;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.quorate.mysql.auth.AuthenticationPlugin;
 import io.quorate.mysql.auth.Greeting;
 import io.quorate.mysql.auth.Login;
 import io.quorate.mysql.auth.LoginRequest;
+import io.quorate.mysql.auth.NativePassword;
 import io.quorate.mysql.auth.PasswordHash;
 import io.quorate.mysql.auth.PasswordProof;
 import io.quorate.schema.ErrorCode;
@@ -94,9 +95,8 @@ class AuthenticatorTest {
     }
 
     private Optional<Authenticator.Acceptance> checkNativeLogin(Greeting greeting, byte[] nonceResponse) {
-        AuthenticationPlugin plugin = AuthenticationPlugin.NATIVE_PASSWORD;
         PasswordProof proof = new PasswordProof(
-                plugin, greeting.nonce(), nonceResponse, plugin.computeProof(USER, PASSWORD), new byte[0]);
+                greeting.nonce(), nonceResponse, NativePassword.computeProof(USER, PASSWORD), new byte[0]);
         return authenticator.checkLogin(createLogin(USER, HOST), proof).join();
     }
 
@@ -120,10 +120,5 @@ class AuthenticatorTest {
 
     private static Login createLogin(String user, String host) {
         return new Login(1, user, host, "", 0, 0);
-    }
-
-    private static PasswordProof createProof(String user, String password) {
-        AuthenticationPlugin plugin = AuthenticationPlugin.CACHING_SHA2_PASSWORD;
-        return new PasswordProof(plugin, new byte[20], new byte[0], plugin.computeProof(user, password), new byte[0]);
     }
 }

@@ -41,7 +41,8 @@ class NodeStatePublisherTest {
                     null,
                     null,
                     null,
-                    new DrainMarker(directory));
+                    new DrainMarker(directory),
+                    () -> null);
             AtomicInteger resetCount = new AtomicInteger();
             EmbeddedChannel channel = new EmbeddedChannel();
 

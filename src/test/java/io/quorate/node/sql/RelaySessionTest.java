@@ -24,9 +24,8 @@ import io.quorate.mysql.PayloadReader;
 import io.quorate.mysql.Responses;
 import io.quorate.mysql.ServerStatus;
 import io.quorate.mysql.TestPackets;
-import io.quorate.mysql.auth.AuthenticationPlugin;
 import io.quorate.mysql.auth.Login;
-import io.quorate.mysql.auth.PasswordProof;
+import io.quorate.mysql.auth.TestProofs;
 import io.quorate.mysql.multiplex.Multiplexer;
 import io.quorate.mysql.relay.RelayCodec;
 import io.quorate.mysql.relay.RelayMessage;
@@ -76,6 +75,7 @@ class RelaySessionTest {
     private static final long INITIAL_LAST_INSERT_ID = 99;
     private static final int MAX_CONNECTIONS = 20;
     private static final String PASSWORD = "password";
+    private static final RelayMessage.GroupIdentity GROUP = new RelayMessage.GroupIdentity("g1", "00000000000000a1");
 
     private final EventLoopGroup eventLoops = NettyTransport.createEventLoopGroup("test", 2);
     private final ListenerLimits limits = new ListenerLimits(MAX_CONNECTIONS, 128 << 20);
@@ -101,7 +101,8 @@ class RelaySessionTest {
                 accounts,
                 new Pacer(),
                 new TrafficMonitor(registry),
-                null);
+                null,
+                () -> new RelayMessage.NodeIdentity(GROUP, 1, null));
         authenticator = new Authenticator(accounts::findAccount, System::nanoTime);
         ListenerContext context = new ListenerContext(
                 backend,
@@ -214,7 +215,7 @@ class RelaySessionTest {
 
         second.sendMessage(new Request(2, 0, 0, TestPackets.createQuery("LOCK TABLES t READ"), false));
 
-        assertThat(second.readPacket().getType()).isEqualTo(Responses.ERROR);
+        assertThat(readPacket(second).getType()).isEqualTo(Responses.ERROR);
         assertThat(second.readPacket()).isNull();
         assertCounterEquals(1);
     }
@@ -226,7 +227,7 @@ class RelaySessionTest {
 
         connection.sendMessage(new Request(2, 0, 0, TestPackets.createQuery(statement), false));
 
-        assertThat(connection.readPacket().getType()).isEqualTo(Responses.ERROR);
+        assertThat(readPacket(connection).getType()).isEqualTo(Responses.ERROR);
         assertThat(connection.readPacket()).isNull();
     }
 
@@ -236,7 +237,7 @@ class RelaySessionTest {
         StreamClient connection = attachSession(1, 1);
         connection.sendMessage(new Request(2, 0, 0, TestPackets.createQuery("ALTER TABLE t DROP n"), false));
 
-        assertThat(connection.readPacket().getType()).isEqualTo(Responses.ERROR);
+        assertThat(readPacket(connection).getType()).isEqualTo(Responses.ERROR);
         assertThat(connection.readPacket()).isNull();
     }
 
@@ -263,26 +264,42 @@ class RelaySessionTest {
                 .isEqualTo(expectedWarnings);
     }
 
+    @ParameterizedTest
+    @CsvSource({"g2, 00000000000000a1, 1", "g2, , 0", "g1, 00000000000000b1, 1", "g1, 00000000000000b1, 0"})
+    void refusesAttachmentForOtherGroupOrGeneration(String name, String groupId, long epoch)
+            throws InterruptedException {
+        SessionState state = new SessionState(false, false, 0, 0, Map.of());
+
+        StreamClient connection =
+                sendAttach(SESSION_ID, 1, epoch, state, 0, new RelayMessage.GroupIdentity(name, groupId));
+
+        assertThat(readMessage(connection))
+                .isInstanceOfSatisfying(
+                        RelayMessage.Refusal.class,
+                        refusal -> assertThat(refusal.reason()).contains("it holds group=g1"));
+    }
+
     @Test
     void reportsActivityOnlyOfRetriesAndCountsCommitAsWait() throws InterruptedException {
-        StreamClient connection = sendAttach(SESSION_ID, 1, 1, new SessionState(false, false, 0, 0, Map.of()), 0, true);
+        StreamClient connection = sendAttach(SESSION_ID, 1, 1, new SessionState(false, false, 0, 0, Map.of()), 0);
         assertThat(readMessage(connection)).isInstanceOf(Attached.class);
-        assertThat(findErrorCode(connection, "SELECT SLEEP(0.01)")).isNull();
+        sendQuery(connection, "SELECT SLEEP(0.01)", Request.FIRST_ATTEMPT);
+        assertThat(readAnyMessage(connection)).isInstanceOf(Response.class);
         log.pauseCommits();
 
         sendIncrement(connection, 0);
         ClusterFixture.waitUntil("the write is submitted", () -> log.getPendingCount() == 1);
 
-        RelayMessage last = readMessage(connection);
+        RelayMessage last = readAnyMessage(connection);
         assertThat(last).isEqualTo(new RelayMessage.Activity(true));
         do {
-            last = readMessage(connection);
+            last = readAnyMessage(connection);
             Thread.sleep(50);
         } while (connection.hasInput() || last.equals(new RelayMessage.Activity(true)));
         assertThat(last).isEqualTo(new RelayMessage.Activity(false));
         log.resumeCommits();
-        assertThat(readMessage(connection)).isEqualTo(new RelayMessage.Activity(true));
-        assertThat(readMessage(connection)).isInstanceOf(Response.class);
+        assertThat(readAnyMessage(connection)).isEqualTo(new RelayMessage.Activity(true));
+        assertThat(readAnyMessage(connection)).isInstanceOf(Response.class);
     }
 
     @Test
@@ -301,7 +318,7 @@ class RelaySessionTest {
         StreamClient connection = attachSession(2, 1);
         sendIncrement(connection, 0);
 
-        assertThat(Responses.readError(connection.readPacket()).getCode()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+        assertThat(Responses.readError(readPacket(connection)).getCode()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
         assertThat(connection.readPacket()).isNull();
         assertCounterEquals(1);
     }
@@ -648,7 +665,7 @@ class RelaySessionTest {
         connection.sendMessage(
                 new Request(2, 0, 0, new Packet(createExecutionWithLongData().drainBytes(), 1)));
 
-        assertThat(connection.readPacket().getType()).isEqualTo(Responses.ERROR);
+        assertThat(readPacket(connection).getType()).isEqualTo(Responses.ERROR);
         assertThat(connection.readPacket()).isNull();
     }
 
@@ -687,7 +704,7 @@ class RelaySessionTest {
         StreamClient committer = sendAttach(3, 1, new SessionState(true, false, 0, 0, Map.of()));
         assertThat(readMessage(committer)).isInstanceOf(Attached.class);
         sendQuery(committer, "COMMIT", 0);
-        assertThat(Responses.readError(committer.readPacket()).getCode()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+        assertThat(Responses.readError(readPacket(committer)).getCode()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
         assertThat(committer.readPacket()).isNull();
     }
 
@@ -820,29 +837,28 @@ class RelaySessionTest {
     }
 
     private StreamClient sendAttach(long sessionId, int generation, long epoch, SessionState state, long idleMillis) {
-        return sendAttach(sessionId, generation, epoch, state, idleMillis, false);
+        return sendAttach(sessionId, generation, epoch, state, idleMillis, GROUP);
     }
 
     private StreamClient sendAttach(
-            long sessionId, int generation, long epoch, SessionState state, long idleMillis, boolean acceptsActivity) {
+            long sessionId,
+            int generation,
+            long epoch,
+            SessionState state,
+            long idleMillis,
+            RelayMessage.GroupIdentity group) {
         StreamClient connection =
                 StreamClient.openStream(eventLoops.next(), ports.getLayout().nodeBasePort());
-        AuthenticationPlugin plugin = AuthenticationPlugin.CACHING_SHA2_PASSWORD;
         connection.sendMessage(new RelayMessage.Attach(
                 sessionId,
                 generation,
                 epoch,
                 new Login(
                         100, Credentials.ADMIN_USER, "host", "test", Capabilities.SUPPORTED, Collation.DEFAULT.getId()),
-                new PasswordProof(
-                        plugin,
-                        new byte[20],
-                        new byte[0],
-                        plugin.computeProof(Credentials.ADMIN_USER, PASSWORD),
-                        new byte[0]),
+                TestProofs.createProof(Credentials.ADMIN_USER, PASSWORD),
                 state,
                 idleMillis,
-                acceptsActivity));
+                group));
         return connection;
     }
 
@@ -878,7 +894,19 @@ class RelaySessionTest {
         return TestPackets.decodePacket(((Response) readMessage(connection)).packets());
     }
 
+    /** Skips the reports of activity that precede the answer to a repeated request. */
+    private static Packet readPacket(StreamClient connection) throws InterruptedException {
+        Packet packet = connection.readPacket();
+        return packet.getType() != Responses.ERROR && RelayCodec.decodeMessage(packet) instanceof RelayMessage.Activity
+                ? readPacket(connection)
+                : packet;
+    }
+
     private static RelayMessage readMessage(StreamClient connection) throws InterruptedException {
+        return RelayCodec.decodeMessage(readPacket(connection));
+    }
+
+    private static RelayMessage readAnyMessage(StreamClient connection) throws InterruptedException {
         return RelayCodec.decodeMessage(connection.readPacket());
     }
 

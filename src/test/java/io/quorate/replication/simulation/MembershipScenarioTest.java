@@ -10,7 +10,6 @@ import io.quorate.replication.MembershipChange;
 import io.quorate.replication.OperationResult;
 import io.quorate.replication.Succession;
 import io.quorate.replication.TrustState;
-import io.quorate.testing.ExpectedFailure;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -58,16 +57,6 @@ class MembershipScenarioTest extends GroupScenario {
         assertThat(recoverGroup(n5, RECOVERY_TIME.plusSeconds(1)).outcome()).isEqualTo(COMPLETED);
 
         assertSucceedsEarlierSuccessor(n5);
-    }
-
-    @Test
-    void recoversIntoHigherEpochRangeThanEarlierSuccessorDespiteClockOffset() {
-        group.isolateMachines(n5);
-
-        assertThat(recoverGroup(n5, RECOVERY_TIME.minusSeconds(60)).outcome()).isEqualTo(COMPLETED);
-
-        ExpectedFailure.assertStillFails(
-                "bug-former-sole-member-stays-primary", () -> assertSucceedsEarlierSuccessor(n5));
     }
 
     /** The simulator checks a single history, so the earlier successor is only computed. */

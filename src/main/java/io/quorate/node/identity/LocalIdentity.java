@@ -1,0 +1,82 @@
+package io.quorate.node.identity;
+
+import io.quorate.cluster.GenerationId;
+import io.quorate.cluster.GroupConfig;
+import io.quorate.cluster.admin.NodeStatus;
+import io.quorate.replication.DurableState;
+import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Which group's data this node holds, and which generation it was told to use. Thread-safe. */
+final class LocalIdentity {
+    /**
+     * @param name the group to which the data belongs, which is not {@code group} if the node has moved with its data
+     * @param group the node's group in the cluster file, with the generation of a later recovery by this process
+     */
+    record Snapshot(long groupId, String name, GroupConfig group) {
+        boolean hasMoved() {
+            return !name.equals(group.name());
+        }
+
+        @Nullable
+        String formatGroupId() {
+            return groupId == DurableState.NO_GROUP ? null : NodeStatus.formatGroupId(groupId);
+        }
+
+        @Nullable
+        String formatGeneration() {
+            return hasMoved() || group.generation() == null
+                    ? null
+                    : group.generation().toString();
+        }
+    }
+
+    private final LongSupplier groupIdReader;
+    private final LongFunction<@Nullable String> storedNameReader;
+    private GroupConfig group;
+    private long lastGroupId;
+    private @Nullable GenerationId reportedGeneration;
+    private @Nullable GenerationId recoveredGeneration;
+
+    LocalIdentity(GroupConfig group, LongSupplier groupIdReader, LongFunction<@Nullable String> storedNameReader) {
+        this.group = group;
+        this.groupIdReader = groupIdReader;
+        this.storedNameReader = storedNameReader;
+        lastGroupId = groupIdReader.getAsLong();
+    }
+
+    synchronized void setGroup(GroupConfig newGroup) {
+        group = newGroup;
+    }
+
+    /** Records the newest generation of any node's file, which a recovery from this node must supersede. */
+    synchronized void setReportedGeneration(@Nullable GenerationId generation) {
+        reportedGeneration = generation;
+    }
+
+    synchronized Snapshot getSnapshot() {
+        long groupId = groupIdReader.getAsLong();
+        if (groupId != lastGroupId && lastGroupId != DurableState.NO_GROUP) {
+            // Only a recovery replaces the id. The operator has then chosen this data, before any file can say so.
+            recoveredGeneration = GenerationId.createSuccessor(
+                    NodeStatus.formatGroupId(groupId),
+                    Stream.of(group.generation(), reportedGeneration, recoveredGeneration)
+                            .flatMap(Stream::ofNullable));
+        }
+        lastGroupId = groupId;
+        GenerationId listed = group.generation();
+        if (recoveredGeneration != null && listed != null && listed.number() >= recoveredGeneration.number()) {
+            recoveredGeneration = null;
+        }
+        GenerationId named = recoveredGeneration == null ? listed : recoveredGeneration;
+        String storedName = storedNameReader.apply(groupId);
+        // A file that names this data under another name renames the group.
+        boolean isNamed = named != null && named.groupId().equals(NodeStatus.formatGroupId(groupId));
+        return new Snapshot(
+                groupId,
+                storedName == null || isNamed ? group.name() : storedName,
+                new GroupConfig(group.name(), group.nodes(), named));
+    }
+}
