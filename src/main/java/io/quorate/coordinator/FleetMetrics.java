@@ -1,5 +1,6 @@
 package io.quorate.coordinator;
 
+import java.util.Objects;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.quorate.cluster.admin.GroupView;
@@ -31,7 +32,7 @@ final class FleetMetrics {
                         .addGauge(
                                 "quorate_rollout_progress_ratio",
                                 "The finished fraction of the rollout",
-                                MigrationReport::progress)
+                                rollout -> Objects.requireNonNullElse(rollout.progress(), Double.NaN))
                         .addGauge(
                                 "quorate_rollout_rolled_back_groups",
                                 "Groups in which the migration rolled back",

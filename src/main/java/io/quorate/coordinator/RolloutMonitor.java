@@ -1,5 +1,6 @@
 package io.quorate.coordinator;
 
+import java.util.Objects;
 import io.quorate.cluster.ClusterConfig;
 import io.quorate.cluster.admin.NodeStatus;
 import io.quorate.cluster.status.Problem;
@@ -21,6 +22,7 @@ public final class RolloutMonitor {
 
     private final FleetMonitor fleet;
     private final RolloutService rollouts;
+private final Instant startedAt = Instant.now();
     private @Nullable Map<String, String> reviewedRestoreIds;
 
     RolloutMonitor(FleetMonitor fleet, RolloutService rollouts) {
@@ -36,7 +38,7 @@ public final class RolloutMonitor {
     public boolean isOutdated(RolloutOverview overview) {
         ClusterConfig cluster = fleet.readConfig();
         return cluster.groups().size() > 1
-                && (overview.readAt().plus(MAX_OVERVIEW_AGE).isBefore(Instant.now())
+                && (Objects.requireNonNullElse(overview.readAt(), startedAt).plus(MAX_OVERVIEW_AGE).isBefore(Instant.now())
                         || fleet.findGroup(cluster.coordinatorGroup())
                                 .filter(group -> !group.hasReachableMajority())
                                 .isPresent());
@@ -46,15 +48,16 @@ public final class RolloutMonitor {
         if (!isOutdated(overview)) {
             return overview.problems();
         }
-        Problem outage = new Problem(
+        Instant readAt = overview.readAt();
+Problem outage = new Problem(
                 Problem.Severity.WARNING,
                 "rollouts",
                 null,
                 null,
-                "no more groups start and their figures are outdated: their state in group %s was last read at %s"
+                "no more groups start and their figures are outdated: their state in group %s %s"
                         .formatted(
                                 fleet.readConfig().coordinatorGroup(),
-                                overview.readAt().truncatedTo(ChronoUnit.SECONDS)),
+                                readAt == null ? "is unknown to this coordinator" : "was last read at " + readAt.truncatedTo(ChronoUnit.SECONDS)),
                 null);
         return Stream.concat(Stream.of(outage), overview.problems().stream()).toList();
     }

@@ -45,7 +45,7 @@ final class IndexBuilder {
             if (!lacksIndexes(table, catalog)) {
                 finishedRows += rowCount;
             } else if (migration != null && table.getName().equals(migration.table())) {
-                finishedRows += rowCount * migration.progress();
+                finishedRows += rowCount * migration.getMinProgress();
             }
         }
         return finishedRows / Math.max(1, totalRows);

@@ -48,7 +48,10 @@ class PartialFleetIT {
         CommandResult shown =
                 CLUSTER.runCommand("migration", "show", "canary", "--wait", "--timeout=3s", "--format=json");
 
-        assertThat(shown.assertExitCode(4).parseJson().get("state").asString()).isEqualTo("blocked");
+        assertThat(shown.assertExitCode(4).parseJson().get("state").asString()).isEqualTo("unknown");
+        assertThat(shown.parseJson().get("progress").isNull()).isTrue();
+        assertThat(CLUSTER.runCommand("migration", "show", "canary").stdout()).contains("progress=unknown", "layout: unknown");
+        assertThat(runMigrationCommand("list", "--state=unknown").stdout()).contains("\"canary\"");
         assertThat(runMigrationCommand("list", "--state=completed").stdout()).doesNotContain("\"canary\"");
         CLUSTER.startProcess("c1");
         runMigrationCommand("throttle", "canary", "--max-rows-per-second=0", "--wait")

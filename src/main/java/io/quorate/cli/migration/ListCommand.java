@@ -21,7 +21,7 @@ final class ListCommand extends ClusterCommand {
     @Option(
             names = "--state",
             paramLabel = "STATE",
-            description = "One of queued, running, paused, blocked, ready, completed, rolled_back.")
+            description = "One of queued, running, paused, blocked, ready, completed, rolled_back, unknown.")
     private @Nullable State state;
 
     @Option(names = "--groups", paramLabel = "LIST", description = "Comma-separated groups (default: all).")
@@ -36,15 +36,11 @@ final class ListCommand extends ClusterCommand {
                         .toList();
         TextTable table = new TextTable("ID", "STATE", "GROUPS", "PROGRESS", "STARTED", "STATEMENT");
         for (MigrationReport report : reports) {
-            String groups = report.groups().size() == 1
-                    ? report.groups().getFirst().group()
-                    : report.countGroups(State.COMPLETED) + "/"
-                            + report.groups().size();
+            
             String statement = report.statement().replaceAll("\\s+", " ");
             table.addRow(
                     report.id(),
-                    report.state(),
-                    groups,
+                    report.state(), MigrationText.describeGroups(report),
                     TextFormat.formatPercent(report.progress()),
                     report.startedAt().truncatedTo(ChronoUnit.SECONDS),
                     statement.length() > MAX_STATEMENT_LENGTH

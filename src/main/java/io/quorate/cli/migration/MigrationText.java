@@ -29,10 +29,10 @@ public final class MigrationText {
     /** Returns one self-contained line with a progress bar, the ETA and the reason for any wait. */
     public static String formatProgressLine(MigrationReport report) {
         StringJoiner line = new StringJoiner(" ").add(report.id());
-        line.add(report.groups().size() == 1 ? describePhase(report.groups().getFirst()) : describeGroupCounts(report));
+        line.add(hasOneGroup(report) ? describePhase(report.groups().getFirst()) : describeGroupCounts(report));
         line.add("%s (%s) elapsed=%s eta=%s"
                 .formatted(
-                        formatProgressBar(report.progress()),
+                        formatProgressBar(Objects.requireNonNullElse(report.progress(), 0.0)),
                         formatPercent(report.progress()),
                         formatSeconds(report.elapsedSeconds()),
                         formatSeconds(report.etaSeconds())));
@@ -42,7 +42,7 @@ public final class MigrationText {
         if (report.waitReason() != null) {
             line.add("waiting=" + report.waitReason());
         }
-        if (report.groups().size() == 1) {
+        if (hasOneGroup(report)) {
             GroupMigration group = report.groups().getFirst();
             findMedianNode(group).map(NodeProgress::waitReason).ifPresent(reason -> line.add("throttled=" + reason));
             describeLeftOutNodes(group).ifPresent(line::add);
@@ -67,10 +67,7 @@ public final class MigrationText {
         appendField(text, "statement", report.statement());
         appendField(
                 text,
-                "layout",
-                report.groups().size() == 1
-                        ? formatValue(report.groups().getFirst().layout())
-                        : new RolloutAdvice(report.id(), report.groups()).describeLayouts());
+                "layout", describeLayouts(report));
         if (report.groups().stream().anyMatch(GroupMigration::hasRevert)) {
             appendField(text, "reverted by", MigrationApi.getRevertId(report.id()));
         }
@@ -85,10 +82,32 @@ public final class MigrationText {
         }
         return text.append('\n')
                 .append(
-                        report.groups().size() == 1
-                                ? formatNodeTable(report.groups().getFirst())
+                        hasOneGroup(report) ? formatNodeTable(report.groups().getFirst())
                                 : formatGroupTable(report))
                 .toString();
+    }
+
+    private static boolean hasOneGroup(MigrationReport report) {
+        return report.groups().size() == 1 && !report.partial();
+    }
+
+    /** Returns the name of the only group, or the numbers of completed and of all groups. */
+    static String describeGroups(MigrationReport report) {
+        return hasOneGroup(report)
+                ? report.groups().getFirst().group()
+                : report.countGroups(State.COMPLETED) + "/" + formatGroupCount(report);
+    }
+
+    private static String formatGroupCount(MigrationReport report) {
+        return formatValue(report.partial() ? null : report.groups().size());
+    }
+
+    private static String describeLayouts(MigrationReport report) {
+        if (hasOneGroup(report)) {
+            return formatValue(report.groups().getFirst().layout());
+        }
+        String layouts = new RolloutAdvice(report.id(), report.groups()).describeLayouts();
+        return report.partial() ? "unknown; in the groups that report it, " + layouts : layouts;
     }
 
     private static void appendField(StringBuilder text, String label, @Nullable String value) {
@@ -152,7 +171,7 @@ public final class MigrationText {
         return Arrays.stream(State.values())
                 .filter(state -> report.countGroups(state) > 0)
                 .map(state -> formatValue(state) + "=" + report.countGroups(state))
-                .collect(Collectors.joining(" ", "groups=" + report.groups().size() + " ", ""));
+                .collect(Collectors.joining(" ", "groups=" + formatGroupCount(report) + " ", ""));
     }
 
     /** Returns the slowest node of the fastest majority, which determines when the group can cut over. */

@@ -115,9 +115,12 @@ public final class Dashboard {
                 .toList();
         List<GroupMigration> records =
                 shown.stream().flatMap(history -> history.migrations().stream()).toList();
-        List<MigrationReport> reports = MigrationReport.mergeReports(
-                selectedGroup == null ? overview.listAll() : listUnstartedTasks(overview, selectedGroup, records),
-                records);
+        boolean isOutdated = rollouts.isOutdated(overview);
+        Instant readAt = overview.readAt();
+        List<MigrationReport> reports = MigrationReport.mergeReports(selectedGroup == null ? overview.listAll() : listUnstartedTasks(overview, selectedGroup, records), records)
+                .stream()
+                .map(report -> report.groups().size() < shownGroups.size() ? overview.markIfUnknown(report, isOutdated) : report)
+                .toList();
         Set<String> unsettledIds = selectedGroup == null
                 ? overview.unsettled().stream().map(MigrationReport::id).collect(Collectors.toSet())
                 : Set.of();
@@ -134,8 +137,7 @@ public final class Dashboard {
                         .filter(isUnsettled.negate())
                         .limit(MAX_FINISHED_MIGRATION_COUNT)
                         .toList(),
-                rollouts.isOutdated(overview)
-                        ? unsettledIds.stream().collect(Collectors.toMap(id -> id, _ -> overview.readAt()))
+                isOutdated && readAt != null ? unsettledIds.stream().collect(Collectors.toMap(id -> id, _ -> readAt))
                         : Map.of(),
                 events);
     }

@@ -116,7 +116,7 @@ final class RolloutDescriber {
                         task,
                         task.controls().paused() ? State.PAUSED : State.RUNNING,
                         pauseReason,
-                        observed == null ? 0 : observed.progress())
+                        observed == null ? null : observed.progress())
                 : observed;
         if (observation == null || observation.failure() == null) {
             return latest;
@@ -131,10 +131,10 @@ final class RolloutDescriber {
     }
 
     private GroupMigration createReport(GroupTask task, State state, @Nullable String waitReason) {
-        return createReport(task, state, waitReason, state == State.COMPLETED ? 1 : 0);
+        return createReport(task, state, waitReason, state == State.COMPLETED ? 1.0 : 0.0);
     }
 
-    private GroupMigration createReport(GroupTask task, State state, @Nullable String waitReason, double progress) {
+    private GroupMigration createReport(GroupTask task, State state, @Nullable String waitReason, @Nullable Double progress) {
         MigrationRequest request = rollout.migration();
         GroupTask.Outcome outcome = Objects.requireNonNullElse(
                 task.outcome(), GroupTask.Outcome.createUnstarted(0, null, rollout.createdAt()));
@@ -159,7 +159,8 @@ final class RolloutDescriber {
                 List.of(),
                 outcome.leftOutNodes(),
                 outcome.revertState(),
-                Layout.determineLayout(request.id(), rollout.revertedId() != null, task.isInEffect()),
+                // An admitted group without a report may have cut over.
+progress == null ? Layout.UNKNOWN : Layout.determineLayout(request.id(), rollout.revertedId() != null, task.isInEffect()),
                 task.controls().revision());
     }
 }

@@ -77,7 +77,7 @@ record RolloutForecast(AdmissionPolicy policy, MigrationReport report) {
     /** Returns the finished share of the whole schedule, or of the groups' sizes if no group can make progress. */
     private double computeProgress(Map<String, Double> sizes, long concurrency) {
         ToDoubleFunction<GroupMigration> size = group -> getSize(sizes, group);
-        ToDoubleFunction<GroupMigration> remainder = group -> getSize(sizes, group) * (1 - group.progress());
+        ToDoubleFunction<GroupMigration> remainder = group -> getSize(sizes, group) * (1 - group.getMinProgress());
         List<GroupMigration> groups = listGroupsInStartOrder();
         if ((!hasAdvancingGroup() && report.state() != State.PAUSED) || report.error() != null) {
             return 1
@@ -152,7 +152,7 @@ record RolloutForecast(AdmissionPolicy policy, MigrationReport report) {
         return scheduleGroups(
                 listGroups(RolloutForecast::isAdvancing),
                 listGroups(group -> group.state() == State.QUEUED),
-                group -> findReliableEta(group).orElse(getSize(durations, group) * (1 - group.progress())),
+                group -> findReliableEta(group).orElse(getSize(durations, group) * (1 - group.getMinProgress())),
                 policy.estimateConcurrency(),
                 policy.countMissingCanaries());
     }
@@ -160,7 +160,7 @@ record RolloutForecast(AdmissionPolicy policy, MigrationReport report) {
     /** The first ETAs of a build extrapolate its start-up time, and can be 50 times too long. */
     private static OptionalDouble findReliableEta(GroupMigration group) {
         return group.etaSeconds() != null
-                        && (group.progress() >= RELIABLE_PROGRESS
+                        && (group.getMinProgress() >= RELIABLE_PROGRESS
                                 || group.elapsedSeconds() >= RELIABLE_SECONDS
                                 || group.maxRowsPerSecond() > 0)
                 ? OptionalDouble.of(group.etaSeconds())
@@ -173,7 +173,7 @@ record RolloutForecast(AdmissionPolicy policy, MigrationReport report) {
             // The second term excludes the time in which the group was paused.
             return OptionalDouble.of(Math.min(
                     group.elapsedSeconds() + eta.getAsDouble(),
-                    group.progress() < 1 ? eta.getAsDouble() / (1 - group.progress()) : Double.MAX_VALUE));
+                    group.getMinProgress() < 1 ? eta.getAsDouble() / (1 - group.getMinProgress()) : Double.MAX_VALUE));
         }
         return group.state() == State.COMPLETED ? OptionalDouble.of(group.elapsedSeconds()) : OptionalDouble.empty();
     }

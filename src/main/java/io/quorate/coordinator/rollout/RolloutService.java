@@ -1,5 +1,6 @@
 package io.quorate.coordinator.rollout;
 
+import org.jspecify.annotations.Nullable;
 import io.quorate.cluster.OperationException;
 import io.quorate.cluster.Parallel;
 import io.quorate.cluster.admin.NodeStatus;
@@ -39,14 +40,13 @@ public final class RolloutService {
     private final RolloutDriver driver;
     private final InstantSource clock;
     private final Map<String, Rollout> knownRollouts = new ConcurrentHashMap<>();
-    private volatile Instant readAt;
+    private volatile @Nullable Instant readAt;
 
     public RolloutService(RolloutStore store, GroupGateway gateway, TableResolver tableResolver, InstantSource clock) {
         this.gateway = gateway;
         this.store = store;
         this.clock = clock;
         driver = new RolloutDriver(store, gateway, tableResolver, clock);
-        readAt = clock.instant();
     }
 
     /** Runs one round of every unsettled rollout. */

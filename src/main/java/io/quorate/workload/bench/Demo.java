@@ -149,10 +149,10 @@ public final class Demo {
         long startNanos = Timing.getNanos();
         group.getAdmin().startPostponedMigration(MIGRATION_ID, settings.change().getStatement(), maxRowsPerSecond);
 
-        waitForMigration("is 15% done", migration -> migration.progress() >= 0.15);
+        waitForMigration("is 15% done", migration -> migration.getMinProgress() >= 0.15);
         NodeObservation replica = monitor.listReplicas().getLast();
         faults.killNode(replica, "replica");
-        waitForMigration("is 35% done", migration -> migration.progress() >= 0.35);
+        waitForMigration("is 35% done", migration -> migration.getMinProgress() >= 0.35);
         NodeObservation primary = monitor.waitForPrimary();
         faults.killNode(primary, "primary");
         Timing.waitUntil(

@@ -37,7 +37,7 @@ final class ProgressLog {
         return " migration=%s (%.0f%%%s) %s"
                 .formatted(
                         Names.formatConstant(migration.state()),
-                        100 * migration.progress(),
+                        100 * migration.getMinProgress(),
                         etaSeconds == null ? "" : ", eta %.0f s".formatted(etaSeconds),
                         migration.nodes().stream()
                                 .map(GroupMigration.NodeProgress::phase)

@@ -85,6 +85,8 @@ async function refreshPage() {
     lastUpdate = `${formatClockTime(Date.now())} UTC`;
     showConnectionState(false, `Updated ${lastUpdate}`);
   } catch (error) {
+    document.title = 'Quorate (outdated)';
+    updateSection('summary', [createBadge('unknown', 'state unknown')]);
     showConnectionState(true, `Outdated, last updated ${lastUpdate}. No data from the coordinator: ${error.message}`);
   }
 }

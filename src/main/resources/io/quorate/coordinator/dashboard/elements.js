@@ -16,7 +16,7 @@ export const createHeading = (...content) => createElement('h2', {}, ...content)
 export const createLine = (...parts) => createElement('div', { class: 'line' }, ...parts);
 export const createNote = (text) => createElement('span', { class: 'muted' }, text);
 export const createGroupLink = (group, label = group) => createElement('a', { href: `#${group}` }, label);
-export const createProgressBar = (fraction) => createElement('progress', { value: fraction });
+export const createProgressBar = (fraction) => fraction !== null && createElement('progress', { value: fraction });
 
 export function createBadge(state, label = state.replaceAll('_', ' ')) {
   return createElement('span', { class: `badge ${state}` }, label);

@@ -13,7 +13,7 @@ function renderNodeProgress(group) {
   return createTable(['Node', 'Phase', 'Progress', 'Rows', 'ETA', 'Waiting for'], group.nodes.map((node) => [
     [node.id, ' ', node.left_out && createBadge('warning', 'left out')],
     node.phase.replaceAll('_', ' '),
-    [node.progress !== null && createProgressBar(node.progress), formatPercent(node.progress)],
+    [createProgressBar(node.progress), formatPercent(node.progress)],
     formatCount(node.rows),
     formatSeconds(node.eta_seconds),
     node.wait_reason,
@@ -55,7 +55,7 @@ function describeStaleness(migration, page) {
 
 function renderMigration(migration, staleness, showsNodes) {
   const { groups, slowest_group: slowestGroup } = migration;
-  const rollout = groups.length > 1;
+  const rollout = groups.length > 1 || migration.partial;
   const running = (migration.state === 'running' || migration.eta_seconds > 0) && staleness === null;
   return createElement('div', { class: staleness ? 'migration stale' : 'migration', 'data-key': getKey(migration) },
     createLine(
@@ -68,7 +68,7 @@ function renderMigration(migration, staleness, showsNodes) {
       createNote(`started ${formatDateTime(migration.started_at)}`),
       createNote(`elapsed ${formatSeconds(migration.elapsed_seconds)}`),
       createNote(`database ${migration.database}`),
-      createNote(rollout ? `${groups.length} groups` : ['group ', createGroupLink(groups[0].group)]),
+      createNote(rollout ? `${groups.length}${migration.partial ? ' or more' : ''} groups` : ['group ', createGroupLink(groups[0].group)]),
       rollout && renderGroupCounts(groups)),
     createElement('code', {}, migration.statement),
     createProgressBar(migration.progress),

@@ -1035,6 +1035,31 @@ class RolloutServiceTest {
     }
 
     @Test
+    void reportsRolloutAsUnknownUntilARestartedCoordinatorHasReadIt() {
+        startRollout(1, 1, false);
+        groups.finishBackfills("g1");
+        MigrationReport record = MigrationReport.fromGroups(List.of(groups.findMigration("g1", "m1").orElseThrow()));
+        now = record.startedAt().plusSeconds(1);
+
+        MigrationReport shown = startCoordinator().getOverview().markIfUnknown(record, false);
+
+        assertThat(record.state()).isEqualTo(State.COMPLETED);
+        assertThat(shown.state()).isEqualTo(State.UNKNOWN);
+        assertThat(shown.progress()).isNull();
+    }
+
+    @Test
+    void reportsNeitherProgressNorLayoutOfAdmittedGroupWithoutReport() {
+        startRollout(0, 1, false);
+
+        service = startCoordinator();
+
+        GroupMigration group = service.showRollout("m1").groups().getFirst();
+        assertThat(group.progress()).isNull();
+        assertThat(group.layout()).isEqualTo(GroupMigration.Layout.UNKNOWN);
+    }
+
+    @Test
     void listsPartialRevertOfOldRolloutAsProblem() {
         startRollout(0, 5, false);
         for (int index = 0; index < 6; index++) {

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param attempt 1 at the start, and one more after each retry
  * @param error why the migration rolled back
  * @param waitReason why it is queued, blocked or not cutting over
- * @param progress the fraction from 0 to 1 that a majority has reached
+ * @param progress the fraction from 0 to 1 that a majority has reached; null if a coordinator has no report of the group
  * @param schemaVersion the schema version that the cut-over created
  * @param conflicts descriptions of rows that do not fit the new layout
  * @param leftOutNodes the nodes that were not ready at the cut-over
@@ -29,8 +29,7 @@ public record GroupMigration(
         @Nullable String error,
         @Nullable String waitReason,
         Instant startedAt,
-        double elapsedSeconds,
-        double progress,
+        double elapsedSeconds, @Nullable Double progress,
         @Nullable Double etaSeconds,
         boolean postponeCutOver,
         long maxRowsPerSecond,
@@ -49,6 +48,11 @@ public record GroupMigration(
         leftOutNodes = Objects.requireNonNullElse(leftOutNodes, List.of());
         revertState = Objects.requireNonNullElse(revertState, RevertState.IMPOSSIBLE);
         layout = Objects.requireNonNullElse(layout, state == State.COMPLETED ? Layout.NEW : Layout.OLD);
+    }
+
+    /** Returns the progress, or 0 if it is unknown. */
+    public double getMinProgress() {
+        return Objects.requireNonNullElse(progress, 0.0);
     }
 
     /** Returns this report marked as outdated, for a group that no longer answers. */
@@ -139,7 +143,9 @@ public record GroupMigration(
         BLOCKED,
         READY,
         COMPLETED,
-        ROLLED_BACK;
+        ROLLED_BACK,
+        /** Only for a {@linkplain MigrationReport#markPartial partial report} of a rollout, never for one group. */
+        UNKNOWN;
 
         public boolean isFinished() {
             return this == COMPLETED || this == ROLLED_BACK;

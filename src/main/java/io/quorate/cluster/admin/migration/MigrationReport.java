@@ -17,7 +17,9 @@ import org.jspecify.annotations.Nullable;
  * One migration across its groups: the output of {@code quorate migration start|show --format json}.
  *
  * @param waitReason what the migration waits for
+ * @param progress null if it is unknown; a group without a report counts as 0 beside groups with one
  * @param slowestGroup the group that is expected to finish last, if there are several
+ * @param partial whether the rollout may have more groups than {@code groups}
  */
 public record MigrationReport(
         String id,
@@ -27,11 +29,9 @@ public record MigrationReport(
         String database,
         String statement,
         Instant startedAt,
-        double elapsedSeconds,
-        double progress,
+        double elapsedSeconds, @Nullable Double progress,
         @Nullable Double etaSeconds,
-        @Nullable String slowestGroup,
-        List<GroupMigration> groups) {
+        @Nullable String slowestGroup, boolean partial, List<GroupMigration> groups) {
     /** The overall state is the first of these that any group has. */
     private static final List<State> STATE_PRECEDENCE = List.of(
             State.RUNNING, State.BLOCKED, State.PAUSED, State.QUEUED, State.READY, State.ROLLED_BACK, State.COMPLETED);
@@ -45,8 +45,7 @@ public record MigrationReport(
                                 + group.elapsedSeconds())
                 .max()
                 .orElseThrow();
-        double progress =
-                groups.stream().mapToDouble(GroupMigration::progress).average().orElseThrow();
+        Double progress = groups.stream().allMatch(group -> group.progress() == null) ? null : groups.stream().mapToDouble(GroupMigration::getMinProgress).average().orElseThrow();
         State state = combineStates(groups.stream().map(GroupMigration::state).toList());
         Optional<GroupMigration> slowest = groups.stream()
                 .filter(group -> group.state() == State.RUNNING)
@@ -67,8 +66,7 @@ public record MigrationReport(
                 single
                         ? first.etaSeconds()
                         : slowest.map(GroupMigration::etaSeconds).orElse(null),
-                single ? null : slowest.map(GroupMigration::group).orElse(null),
-                groups);
+                single ? null : slowest.map(GroupMigration::group).orElse(null), false, groups);
     }
 
     /** Returns {@code rollouts} and one report for each of the other {@code migrations}, oldest first. */
@@ -95,11 +93,11 @@ public record MigrationReport(
                         group -> group.group().equals(migration.group()) && migration.hasStatement(group.statement()));
     }
 
-    /** Returns this report for a rollout that may have more groups, so that its success is not known. */
+    /** Returns this report for a rollout that may have more groups, so that its end and its progress are unknown. */
     public MigrationReport markPartial() {
-        return withWaitReason(
-                state == State.COMPLETED || state == State.READY ? State.BLOCKED : state,
-                "no coordinator answers for this rollout, so groups that have not started it or do not answer are missing");
+        return new MigrationReport(id, state.isFinished() || state == State.READY ? State.UNKNOWN : state, error,
+ "the state of this rollout is unavailable, so groups that have not started it or do not answer are missing",
+ database, statement, startedAt, elapsedSeconds, null, null, null, true, groups);
     }
 
     /** Returns whether the migration has ended, or only a command of the operator can advance it. */
@@ -141,9 +139,7 @@ public record MigrationReport(
                 startedAt,
                 elapsedSeconds,
                 progress,
-                etaSeconds,
-                slowestGroup,
-                groups);
+                etaSeconds, slowestGroup, partial, groups);
     }
 
     public MigrationReport withForecast(
@@ -156,11 +152,9 @@ public record MigrationReport(
                 database,
                 statement,
                 startedAt,
-                elapsedSeconds,
-                newProgress,
+                elapsedSeconds, progress == null ? null : newProgress,
                 newEtaSeconds,
-                newSlowestGroup,
-                groups);
+                newSlowestGroup, partial, groups);
     }
 
     public long countGroups(State groupState) {
