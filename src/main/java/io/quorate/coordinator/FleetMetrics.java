@@ -1,6 +1,5 @@
 package io.quorate.coordinator;
 
-import java.util.Objects;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.quorate.cluster.admin.GroupView;
@@ -8,6 +7,7 @@ import io.quorate.cluster.admin.migration.GroupMigration;
 import io.quorate.cluster.admin.migration.MigrationReport;
 import io.quorate.cluster.http.GaugeSet;
 import io.quorate.coordinator.rollout.RolloutService;
+import java.util.Objects;
 
 /** Exports the health of each group and the progress of each unfinished rollout as Prometheus gauges. */
 final class FleetMetrics {

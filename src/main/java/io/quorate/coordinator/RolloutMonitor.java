@@ -1,6 +1,5 @@
 package io.quorate.coordinator;
 
-import java.util.Objects;
 import io.quorate.cluster.ClusterConfig;
 import io.quorate.cluster.admin.NodeStatus;
 import io.quorate.cluster.status.Problem;
@@ -12,6 +11,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +22,7 @@ public final class RolloutMonitor {
 
     private final FleetMonitor fleet;
     private final RolloutService rollouts;
-private final Instant startedAt = Instant.now();
+    private final Instant startedAt = Instant.now();
     private @Nullable Map<String, String> reviewedRestoreIds;
 
     RolloutMonitor(FleetMonitor fleet, RolloutService rollouts) {
@@ -38,7 +38,9 @@ private final Instant startedAt = Instant.now();
     public boolean isOutdated(RolloutOverview overview) {
         ClusterConfig cluster = fleet.readConfig();
         return cluster.groups().size() > 1
-                && (Objects.requireNonNullElse(overview.readAt(), startedAt).plus(MAX_OVERVIEW_AGE).isBefore(Instant.now())
+                && (Objects.requireNonNullElse(overview.readAt(), startedAt)
+                                .plus(MAX_OVERVIEW_AGE)
+                                .isBefore(Instant.now())
                         || fleet.findGroup(cluster.coordinatorGroup())
                                 .filter(group -> !group.hasReachableMajority())
                                 .isPresent());
@@ -49,7 +51,7 @@ private final Instant startedAt = Instant.now();
             return overview.problems();
         }
         Instant readAt = overview.readAt();
-Problem outage = new Problem(
+        Problem outage = new Problem(
                 Problem.Severity.WARNING,
                 "rollouts",
                 null,
@@ -57,7 +59,9 @@ Problem outage = new Problem(
                 "no more groups start and their figures are outdated: their state in group %s %s"
                         .formatted(
                                 fleet.readConfig().coordinatorGroup(),
-                                readAt == null ? "is unknown to this coordinator" : "was last read at " + readAt.truncatedTo(ChronoUnit.SECONDS)),
+                                readAt == null
+                                        ? "is unknown to this coordinator"
+                                        : "was last read at " + readAt.truncatedTo(ChronoUnit.SECONDS)),
                 null);
         return Stream.concat(Stream.of(outage), overview.problems().stream()).toList();
     }

@@ -50,7 +50,8 @@ class PartialFleetIT {
 
         assertThat(shown.assertExitCode(4).parseJson().get("state").asString()).isEqualTo("unknown");
         assertThat(shown.parseJson().get("progress").isNull()).isTrue();
-        assertThat(CLUSTER.runCommand("migration", "show", "canary").stdout()).contains("progress=unknown", "layout: unknown");
+        assertThat(CLUSTER.runCommand("migration", "show", "canary").stdout())
+                .contains("progress=unknown", "layout: unknown");
         assertThat(runMigrationCommand("list", "--state=unknown").stdout()).contains("\"canary\"");
         assertThat(runMigrationCommand("list", "--state=completed").stdout()).doesNotContain("\"canary\"");
         CLUSTER.startProcess("c1");

@@ -36,11 +36,12 @@ final class ListCommand extends ClusterCommand {
                         .toList();
         TextTable table = new TextTable("ID", "STATE", "GROUPS", "PROGRESS", "STARTED", "STATEMENT");
         for (MigrationReport report : reports) {
-            
+
             String statement = report.statement().replaceAll("\\s+", " ");
             table.addRow(
                     report.id(),
-                    report.state(), MigrationText.describeGroups(report),
+                    report.state(),
+                    MigrationText.describeGroups(report),
                     TextFormat.formatPercent(report.progress()),
                     report.startedAt().truncatedTo(ChronoUnit.SECONDS),
                     statement.length() > MAX_STATEMENT_LENGTH

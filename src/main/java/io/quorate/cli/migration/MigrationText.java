@@ -65,9 +65,7 @@ public final class MigrationText {
                         formatSeconds(report.elapsedSeconds())));
         text.append(report.state().isFinished() ? "\n" : " eta=" + formatSeconds(report.etaSeconds()) + "\n");
         appendField(text, "statement", report.statement());
-        appendField(
-                text,
-                "layout", describeLayouts(report));
+        appendField(text, "layout", describeLayouts(report));
         if (report.groups().stream().anyMatch(GroupMigration::hasRevert)) {
             appendField(text, "reverted by", MigrationApi.getRevertId(report.id()));
         }
@@ -81,9 +79,7 @@ public final class MigrationText {
             group.conflicts().forEach(conflict -> appendField(text, "conflict in " + group.group(), conflict));
         }
         return text.append('\n')
-                .append(
-                        hasOneGroup(report) ? formatNodeTable(report.groups().getFirst())
-                                : formatGroupTable(report))
+                .append(hasOneGroup(report) ? formatNodeTable(report.groups().getFirst()) : formatGroupTable(report))
                 .toString();
     }
 

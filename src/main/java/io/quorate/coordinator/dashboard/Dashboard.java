@@ -117,9 +117,15 @@ public final class Dashboard {
                 shown.stream().flatMap(history -> history.migrations().stream()).toList();
         boolean isOutdated = rollouts.isOutdated(overview);
         Instant readAt = overview.readAt();
-        List<MigrationReport> reports = MigrationReport.mergeReports(selectedGroup == null ? overview.listAll() : listUnstartedTasks(overview, selectedGroup, records), records)
+        List<MigrationReport> reports = MigrationReport.mergeReports(
+                        selectedGroup == null
+                                ? overview.listAll()
+                                : listUnstartedTasks(overview, selectedGroup, records),
+                        records)
                 .stream()
-                .map(report -> report.groups().size() < shownGroups.size() ? overview.markIfUnknown(report, isOutdated) : report)
+                .map(report -> report.groups().size() < shownGroups.size()
+                        ? overview.markIfUnknown(report, isOutdated)
+                        : report)
                 .toList();
         Set<String> unsettledIds = selectedGroup == null
                 ? overview.unsettled().stream().map(MigrationReport::id).collect(Collectors.toSet())
@@ -135,9 +141,12 @@ public final class Dashboard {
                 listGroupMigrations(unsettled, records),
                 reports.reversed().stream()
                         .filter(isUnsettled.negate())
+                        .sorted(Comparator.comparing(MigrationReport::computeEndTime)
+                                .reversed())
                         .limit(MAX_FINISHED_MIGRATION_COUNT)
                         .toList(),
-                isOutdated && readAt != null ? unsettledIds.stream().collect(Collectors.toMap(id -> id, _ -> readAt))
+                isOutdated && readAt != null
+                        ? unsettledIds.stream().collect(Collectors.toMap(id -> id, _ -> readAt))
                         : Map.of(),
                 events);
     }

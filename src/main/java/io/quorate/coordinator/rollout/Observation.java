@@ -23,6 +23,10 @@ record Observation(
         return failure != null && lastContact.plus(UNAVAILABILITY_TIMEOUT).isBefore(now);
     }
 
+    boolean isUnfinished() {
+        return migration != null && !migration.state().isFinished();
+    }
+
     boolean isAwaitingCompletion() {
         return migration != null && migration.isAwaitingCompletion();
     }

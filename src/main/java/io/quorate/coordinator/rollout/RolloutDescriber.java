@@ -134,7 +134,8 @@ final class RolloutDescriber {
         return createReport(task, state, waitReason, state == State.COMPLETED ? 1.0 : 0.0);
     }
 
-    private GroupMigration createReport(GroupTask task, State state, @Nullable String waitReason, @Nullable Double progress) {
+    private GroupMigration createReport(
+            GroupTask task, State state, @Nullable String waitReason, @Nullable Double progress) {
         MigrationRequest request = rollout.migration();
         GroupTask.Outcome outcome = Objects.requireNonNullElse(
                 task.outcome(), GroupTask.Outcome.createUnstarted(0, null, rollout.createdAt()));
@@ -160,7 +161,9 @@ final class RolloutDescriber {
                 outcome.leftOutNodes(),
                 outcome.revertState(),
                 // An admitted group without a report may have cut over.
-progress == null ? Layout.UNKNOWN : Layout.determineLayout(request.id(), rollout.revertedId() != null, task.isInEffect()),
+                progress == null
+                        ? Layout.UNKNOWN
+                        : Layout.determineLayout(request.id(), rollout.revertedId() != null, task.isInEffect()),
                 task.controls().revision());
     }
 }

@@ -114,7 +114,12 @@ final class RolloutDriver {
         Set<String> startableGroups = rollout.listStartableGroups();
         Map<String, String> waitReasons = new ConcurrentHashMap<>();
         RolloutObservations observed = observations.get(rollout.getId());
-        observed.migrations.keySet().retainAll(Set.copyOf(rollout.listGroups(GroupTask::isInProgress)));
+        // The observation of an ended task remains, for a concurrent report of the revision in which it was in
+        // progress.
+        for (String group : rollout.listGroups(GroupTask::isPending)) {
+            observed.migrations.computeIfPresent(
+                    group, (_, observation) -> observation.isUnfinished() ? observation : null);
+        }
         AdmissionPolicy policy = createPolicy(rollout.withTasks(Parallel.mapAll(rollout.tasks(), task -> {
             if (task.outcome() == null && !observed.estimates.containsKey(task.group())) {
                 fetchEstimate(rollout, task.group(), observed);

@@ -42,7 +42,8 @@ record RolloutForecast(AdmissionPolicy policy, MigrationReport report) {
         Optional<Map<String, Double>> durations = predictDurations(estimates);
         long concurrency =
                 Math.max(policy.estimateConcurrency(), policy.rollout().admitsByLoad() ? countPeakConcurrency() : 0);
-        double progress = computeProgress(durations.orElse(estimates), concurrency);
+        double progress = policy.observations()
+                .raiseProgress(policy.rollout(), computeProgress(durations.orElse(estimates), concurrency));
         Optional<Finish> last =
                 hasAdvancingGroup() && policy.rollout().findHaltingGroup().isEmpty()
                         ? durations.map(this::predictLastFinish)

@@ -1,7 +1,10 @@
 package io.quorate.coordinator.rollout;
 
 import io.quorate.cluster.admin.NodeStatus;
+import io.quorate.cluster.admin.migration.GroupMigration;
 import io.quorate.cluster.admin.migration.MigrationApi;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -26,6 +29,23 @@ final class RolloutObservations {
 
     /** The {@link RolloutOrder#findWaitReason} of each group that an earlier rollout holds back. */
     final Map<String, String> waitReasons = new ConcurrentHashMap<>();
+
+    private List<Object> progressKey = List.of();
+    private double highestProgress;
+
+    /**
+     * Returns the highest {@code progress} so far, because better estimates of the groups' sizes can lower it. A rollback,
+     * retry, restore or added group starts again from the given value.
+     */
+    synchronized double raiseProgress(Rollout rollout, double progress) {
+        List<Object> key = rollout.tasks().stream()
+                .<Object>map(task -> Arrays.asList(
+                        task.attempt(), task.restoreId(), task.hasEnded(GroupMigration.State.ROLLED_BACK)))
+                .toList();
+        highestProgress = key.equals(progressKey) ? Math.max(highestProgress, progress) : progress;
+        progressKey = key;
+        return highestProgress;
+    }
 
     Optional<MigrationApi.Estimate> findEstimate(String group) {
         return estimates.getOrDefault(group, Optional.empty());

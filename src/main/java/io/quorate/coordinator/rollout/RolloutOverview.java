@@ -1,12 +1,12 @@
 package io.quorate.coordinator.rollout;
 
 import io.quorate.cluster.admin.migration.GroupMigration;
-import org.jspecify.annotations.Nullable;
 import io.quorate.cluster.admin.migration.MigrationReport;
 import io.quorate.cluster.status.Problem;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rollouts as a coordinator last read them.
@@ -16,13 +16,17 @@ import java.util.stream.Stream;
  * @param settled the newest of the others
  */
 public record RolloutOverview(
-        @Nullable Instant readAt, List<MigrationReport> unsettled, List<MigrationReport> settled, List<Problem> problems) {
+        @Nullable Instant readAt,
+        List<MigrationReport> unsettled,
+        List<MigrationReport> settled,
+        List<Problem> problems) {
     /**
      * Returns {@code report}, which was made of the groups' own records, as partial if it may be that of a rollout that this
      * overview lacks. A current overview lacks only settled rollouts and those that are newer than its read.
      */
     public MigrationReport markIfUnknown(MigrationReport report, boolean isOutdated) {
-        boolean mayBeUnsettled = isOutdated || readAt == null || report.startedAt().isAfter(readAt);
+        boolean mayBeUnsettled =
+                isOutdated || readAt == null || report.startedAt().isAfter(readAt);
         return mayBeUnsettled
                         && report.groups().stream().anyMatch(GroupMigration::belongsToRollout)
                         && listAll().stream().noneMatch(rollout -> rollout.id().equals(report.id()))

@@ -1,6 +1,5 @@
 package io.quorate.coordinator.rollout;
 
-import org.jspecify.annotations.Nullable;
 import io.quorate.cluster.OperationException;
 import io.quorate.cluster.Parallel;
 import io.quorate.cluster.admin.NodeStatus;
@@ -29,6 +28,7 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The operations on rollouts. Each is durable before any group is asked to act on it. Thread-safe. */
 public final class RolloutService {

@@ -57,7 +57,7 @@ class FleetDashboardIT {
                 checkOutdatedRollouts(browser);
                 cluster.getProcess("c2").kill();
                 browser.waitForText("#connection", "Outdated");
-assertThat(browser.readText("#summary")).isEqualTo("state unknown");
+                assertThat(browser.readText("#summary")).isEqualTo("state unknown");
                 assertThat(browser.readText("#connection")).containsPattern("last updated \\d\\d:\\d\\d:\\d\\d");
             }
         }

@@ -1038,7 +1038,8 @@ class RolloutServiceTest {
     void reportsRolloutAsUnknownUntilARestartedCoordinatorHasReadIt() {
         startRollout(1, 1, false);
         groups.finishBackfills("g1");
-        MigrationReport record = MigrationReport.fromGroups(List.of(groups.findMigration("g1", "m1").orElseThrow()));
+        MigrationReport record = MigrationReport.fromGroups(
+                List.of(groups.findMigration("g1", "m1").orElseThrow()));
         now = record.startedAt().plusSeconds(1);
 
         MigrationReport shown = startCoordinator().getOverview().markIfUnknown(record, false);
@@ -1057,6 +1058,44 @@ class RolloutServiceTest {
         GroupMigration group = service.showRollout("m1").groups().getFirst();
         assertThat(group.progress()).isNull();
         assertThat(group.layout()).isEqualTo(GroupMigration.Layout.UNKNOWN);
+    }
+
+    @Test
+    void reportsRolloutWithReadyCanaryAsRunning() {
+        startRollout(1, 5, false);
+        groups.withUnreadyPrimary.add("g1");
+
+        groups.finishBackfills("g1");
+
+        assertState(State.RUNNING);
+    }
+
+    @Test
+    void keepsProgressOfEndedGroupInReportOfPreviousRevision() {
+        startRollout(0, 1, false);
+        RolloutDriver driver = new RolloutDriver(store, groups, TABLE_RESOLVER, () -> now);
+        Rollout previous = store.findRollout("m1").orElseThrow();
+        groups.finishBackfills("g1");
+
+        driver.advanceRollout(previous);
+
+        assertThat(driver.describeRollout(previous).groups().getFirst().progress())
+                .isEqualTo(1);
+    }
+
+    @Test
+    void keepsProgressWhenAGroupTurnsOutToBeSlower() {
+        groups.estimates.put("g5", new MigrationApi.Estimate(1_000, 100));
+        startRollout(0, 2, false);
+        groups.finishBackfills("g1");
+        service.advanceRollouts();
+        double previousProgress = service.showRollout("m1").progress();
+
+        groups.failingRequests.add("g2");
+        groups.etaSeconds.put("g3", 1000.0);
+        service.advanceRollouts();
+
+        assertThat(service.showRollout("m1").progress()).isGreaterThanOrEqualTo(previousProgress);
     }
 
     @Test

@@ -29,9 +29,12 @@ public record MigrationReport(
         String database,
         String statement,
         Instant startedAt,
-        double elapsedSeconds, @Nullable Double progress,
+        double elapsedSeconds,
+        @Nullable Double progress,
         @Nullable Double etaSeconds,
-        @Nullable String slowestGroup, boolean partial, List<GroupMigration> groups) {
+        @Nullable String slowestGroup,
+        boolean partial,
+        List<GroupMigration> groups) {
     /** The overall state is the first of these that any group has. */
     private static final List<State> STATE_PRECEDENCE = List.of(
             State.RUNNING, State.BLOCKED, State.PAUSED, State.QUEUED, State.READY, State.ROLLED_BACK, State.COMPLETED);
@@ -45,8 +48,13 @@ public record MigrationReport(
                                 + group.elapsedSeconds())
                 .max()
                 .orElseThrow();
-        Double progress = groups.stream().allMatch(group -> group.progress() == null) ? null : groups.stream().mapToDouble(GroupMigration::getMinProgress).average().orElseThrow();
-        State state = combineStates(groups.stream().map(GroupMigration::state).toList());
+        Double progress = groups.stream().allMatch(group -> group.progress() == null)
+                ? null
+                : groups.stream()
+                        .mapToDouble(GroupMigration::getMinProgress)
+                        .average()
+                        .orElseThrow();
+        State state = combineStates(groups);
         Optional<GroupMigration> slowest = groups.stream()
                 .filter(group -> group.state() == State.RUNNING)
                 .max(Comparator.comparingDouble(
@@ -66,7 +74,9 @@ public record MigrationReport(
                 single
                         ? first.etaSeconds()
                         : slowest.map(GroupMigration::etaSeconds).orElse(null),
-                single ? null : slowest.map(GroupMigration::group).orElse(null), false, groups);
+                single ? null : slowest.map(GroupMigration::group).orElse(null),
+                false,
+                groups);
     }
 
     /** Returns {@code rollouts} and one report for each of the other {@code migrations}, oldest first. */
@@ -95,9 +105,20 @@ public record MigrationReport(
 
     /** Returns this report for a rollout that may have more groups, so that its end and its progress are unknown. */
     public MigrationReport markPartial() {
-        return new MigrationReport(id, state.isFinished() || state == State.READY ? State.UNKNOWN : state, error,
- "the state of this rollout is unavailable, so groups that have not started it or do not answer are missing",
- database, statement, startedAt, elapsedSeconds, null, null, null, true, groups);
+        return new MigrationReport(
+                id,
+                state.isFinished() || state == State.READY ? State.UNKNOWN : state,
+                error,
+                "the state of this rollout is unavailable, so groups that have not started it or do not answer are missing",
+                database,
+                statement,
+                startedAt,
+                elapsedSeconds,
+                null,
+                null,
+                null,
+                true,
+                groups);
     }
 
     /** Returns whether the migration has ended, or only a command of the operator can advance it. */
@@ -124,8 +145,20 @@ public record MigrationReport(
         return groups.stream().anyMatch(group -> group.state() == State.ROLLED_BACK || group.isHalted());
     }
 
-    private static State combineStates(List<State> states) {
-        return Collections.min(states, Comparator.comparingInt(STATE_PRECEDENCE::indexOf));
+    private static State combineStates(List<GroupMigration> groups) {
+        List<State> states = groups.stream().map(GroupMigration::state).toList();
+        State state = Collections.min(states, Comparator.comparingInt(STATE_PRECEDENCE::indexOf));
+        // Queued groups follow a ready one, unless a rollback holds them back.
+        return state == State.QUEUED
+                        && states.contains(State.READY)
+                        && groups.stream().noneMatch(GroupMigration::isHalted)
+                ? State.RUNNING
+                : state;
+    }
+
+    /** Returns the time of the end, or of this report if the migration is unfinished. */
+    public Instant computeEndTime() {
+        return startedAt.plusMillis(Math.round(1000 * elapsedSeconds));
     }
 
     public MigrationReport withWaitReason(State newState, String reason) {
@@ -139,7 +172,10 @@ public record MigrationReport(
                 startedAt,
                 elapsedSeconds,
                 progress,
-                etaSeconds, slowestGroup, partial, groups);
+                etaSeconds,
+                slowestGroup,
+                partial,
+                groups);
     }
 
     public MigrationReport withForecast(
@@ -152,9 +188,12 @@ public record MigrationReport(
                 database,
                 statement,
                 startedAt,
-                elapsedSeconds, progress == null ? null : newProgress,
+                elapsedSeconds,
+                progress == null ? null : newProgress,
                 newEtaSeconds,
-                newSlowestGroup, partial, groups);
+                newSlowestGroup,
+                partial,
+                groups);
     }
 
     public long countGroups(State groupState) {
