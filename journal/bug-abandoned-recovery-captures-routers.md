@@ -1,6 +1,6 @@
 # Routers and commands chose an abandoned later recovery
 
-**Found by** a model that tested [that fix](bug-former-sole-member-stays-primary.md), which caused it.
+**Found by** a model that tested [that fix](bug-former-sole-member-stays-primary.md), which caused it. [The cluster file now names the generation](group-generations.md), which has replaced the ranking and the tests below.
 
 **Symptom.** A group was recovered from n1, which failed, and then from n2, which failed too. n1 returned, and the group was rebuilt on it. When n2 returned, new routers
 and `status` chose it: reads lacked acknowledged rows, and writes missed the group. If n1 was still the sole member, even a running router moved.

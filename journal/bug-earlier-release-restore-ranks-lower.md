@@ -1,6 +1,6 @@
 # A restore by an earlier release ranks below an older recovery
 
-**Found by** a model that fixed [the same order for recoveries](bug-earlier-release-recovery-ranks-lower.md), and reproduced on real processes by another. **Open.**
+**Found by** a model that fixed [the same order for recoveries](bug-earlier-release-recovery-ranks-lower.md), and reproduced on real processes by another. **Fixed.** [The cluster file now names the generation](group-generations.md), which has replaced the ranking and the tests below. Both histories are refused until the file decides.
 
 **Symptom.** During an upgrade, a group is recovered from the upgraded n1, which then fails. 6b45cd6 restores a backup to n2, which takes writes. When n1 starts with its data,
 both are writable. `status` chooses n1, which lacks those writes, and reports n2 as a critical problem.

@@ -1,6 +1,6 @@
 # The sole member of an earlier recovery stayed a second primary
 
-**Found by** a model that tested the operator's tools. **Partly open.**
+**Found by** a model that tested the operator's tools. **Fixed.** [The cluster file now names the generation](group-generations.md), which has replaced the ranking and the tests below.
 
 **Symptom.** A group was recovered from n1, which failed before `node add`. It was recovered again from n2, or restored there. When n1 started again, it accepted
 writes. A new router sometimes chose it, which lost acknowledged writes. After two recoveries `status` showed only n1, and advised emptying the current nodes.
@@ -18,7 +18,7 @@ writes. A new router sometimes chose it, which lost acknowledged writes. After t
 **Cost.** A recovered group's epochs have 14 digits. With silent hosts in the cluster file, the start of a recovered node takes up to 5 s longer, and a router's first
 login to a recovered or restored group up to 3 s. No format or message changes.
 
-**Open.**
+**What stayed open until then.**
 
 - A sole member cannot retire for a group that it does not reach. That is the limit of every recovery: an old majority that is cut off accepts writes, and a sole member is a majority.
   If it takes a write while the current sole member is stopped, it cannot be told from a recovery with which the operator has continued, and the other one retires when it starts.
