@@ -1,5 +1,6 @@
 package io.quorate.cli;
 
+import java.nio.file.Path;
 import io.quorate.cli.bench.BenchCommand;
 import io.quorate.cli.bench.DemoCommand;
 import io.quorate.cli.importer.ImportCommand;
@@ -96,6 +97,7 @@ public final class Main implements IVersionProvider {
         ErrorReporter errorReporter = new ErrorReporter();
         return commandLine
                 .registerConverter(Duration.class, new DurationConverter())
+                .registerConverter(Path.class, new PathConverter())
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
                 .setUsageHelpWidth(110)

@@ -43,6 +43,12 @@ class MainTest {
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             status g9                                              | 2 | unknown group 'g9'
             status --timeout soon                                  | 2 | 'soon' is not a duration
+            backup create g1 s3://127.0.0.1/bucket                 | 2 | is a URL
+            backup create g1 file:/backups                         | 2 | is a URL
+            backup create g1 user@127.0.0.1:/backups               | 2 | is a URL
+            backup restore gs://127.0.0.1/bucket --to g1-n1        | 2 | is a URL
+            backup restore g1-2027-01-08T03:00:00/ --to g1-n1      | 1 | is not a complete backup
+            backup restore ./s3:/bucket --to g1-n1                 | 1 | is not a complete backup
             status --format xml                                    | 2 | --format
             drain                                                  | 2 | exactly one of --zone
             drain --zone z                                         | 2 | matches 'z'
