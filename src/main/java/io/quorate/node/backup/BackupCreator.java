@@ -1,5 +1,7 @@
 package io.quorate.node.backup;
 
+import org.jspecify.annotations.Nullable;
+import io.quorate.store.ReadView;
 import io.quorate.cluster.Deadline;
 import io.quorate.cluster.OperationException;
 import io.quorate.cluster.admin.AdminClient;
@@ -158,6 +160,7 @@ public final class BackupCreator {
         Path copy = download.createWorkingCopy(snapshot);
         long logIndex = Store.prepareSnapshot(copy, StoreOptions.SMALL).getAppliedIndex();
         List<TableContent> tables = new StoreCheckpoint(copy).readTables(TableContent::readTables);
+        Instant commitTime = new StoreCheckpoint(copy).<@Nullable Instant>readTables(ReadView::findCommitTime);
         Path tablesDirectory = BackupManifest.getTablesDirectory(request.directory());
         Files.deleteIfExists(request.directory().resolve(BackupManifest.FILE_NAME));
         Directories.deleteRecursively(tablesDirectory);
@@ -170,7 +173,7 @@ public final class BackupCreator {
                 status.id(),
                 status.epoch(),
                 logIndex,
-                Instant.now(),
+                Objects.requireNonNullElse(commitTime, source.selectionTime()),
                 BackupManifest.describeFiles(tablesDirectory),
                 checkResult == CheckReport.Result.CONSISTENT,
                 tables);

@@ -34,6 +34,8 @@ import tools.jackson.databind.node.ObjectNode;
  *
  * @param clusterId null in a backup of release 0.2.0 or earlier, as is {@code groupId}
  * @param logIndex the backup holds exactly the entries up to this index
+ * @param createdAt the time of the data: the commit time of its last entry or, below group version 4, the start of the
+ *     command. Release 0.2.0 and earlier ones recorded the end of the command.
  * @param confirmed whether a consistency check found the source's data equal to a majority's before the copy
  * @param tables empty in format version 1
  */

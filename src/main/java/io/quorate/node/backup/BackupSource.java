@@ -1,11 +1,13 @@
 package io.quorate.node.backup;
 
+import java.time.Instant;
 import io.quorate.cluster.admin.GroupMember;
 
 /**
  * The node to copy.
  *
  * @param minimumIndex covers every write that was acknowledged before the selection, unless the group had no primary
+ * @param selectionTime a time before {@code minimumIndex} was read
  * @param confirmed whether a consistency check has found all of the node's data equal to a majority's
  */
-record BackupSource(GroupMember member, long minimumIndex, boolean confirmed) {}
+record BackupSource(GroupMember member, long minimumIndex, Instant selectionTime, boolean confirmed) {}

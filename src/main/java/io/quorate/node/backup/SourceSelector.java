@@ -1,5 +1,6 @@
 package io.quorate.node.backup;
 
+import java.time.Instant;
 import io.quorate.cluster.Deadline;
 import io.quorate.cluster.OperationException;
 import io.quorate.cluster.admin.ClusterClient;
@@ -7,7 +8,6 @@ import io.quorate.cluster.admin.GroupView;
 import io.quorate.cluster.admin.NodeStatus;
 import io.quorate.cluster.admin.check.CheckReport;
 import io.quorate.cluster.admin.check.GroupCheck;
-import io.quorate.store.GroupVersion;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.Objects;
@@ -50,8 +50,9 @@ final class SourceSelector {
 
     /** {@code resumedId} is the source of a partial copy. Among equal replicas, those in {@code failedIds} come last. */
     BackupSource selectSource(@Nullable String resumedId, Set<String> excludedIds, Set<String> failedIds) {
+        Instant selectionTime = Instant.now();
         OptionalLong acknowledgedIndex = waitForAcknowledgedIndex();
-        CheckReport report = acknowledgedIndex.isPresent() ? checkGroup() : null;
+        CheckReport report = acknowledgedIndex.isPresent() ? runCheck() : null;
         Predicate<NodeStatus> isConfirmed = status -> report != null && report.isConfirmed(status.id());
         GroupView view = client.readGroup(request.group());
         NodeStatus source = view.listStatuses().stream()
@@ -74,6 +75,7 @@ final class SourceSelector {
         return new BackupSource(
                 view.findNode(source.id()).orElseThrow().member(),
                 acknowledgedIndex.orElse(1),
+                selectionTime,
                 isConfirmed.test(source));
     }
 
@@ -117,17 +119,6 @@ final class SourceSelector {
                     + view.describeNodes());
         }
         return index;
-    }
-
-    private @Nullable CheckReport checkGroup() {
-        if (client.readGroup(request.group()).listStatuses().stream()
-                .map(NodeStatus::groupVersion)
-                .noneMatch(version -> version != null && version.applied() >= GroupVersion.V2.getNumber())) {
-            request.diagnostics()
-                    .accept("warning: the source cannot be compared with other nodes before every node is upgraded");
-            return null;
-        }
-        return runCheck();
     }
 
     private CheckReport runCheck() {

@@ -1,5 +1,7 @@
 package io.quorate.cli.recovery;
 
+import io.quorate.store.ReadView;
+import io.quorate.store.StoreCheckpoint;
 import static io.quorate.cli.recovery.RecoveryFixture.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -64,6 +66,9 @@ class BackupIT {
         JsonNode created = cluster.runJsonCommand("backup", "create", GROUP, backup.toString());
 
         assertThat(cluster.listReplicas(GROUP)).contains(created.get("node").asString());
+        assertThat(created.get("group_id").asString()).isEqualTo(oldGroupId);
+        assertThat(Instant.parse(created.get("created_at").asString()))
+                .isEqualTo(new StoreCheckpoint(backup.resolve("tables")).readTables(ReadView::findCommitTime));
         assertThat(verifyBackup().assertExitCode(0).stdout())
                 .contains("log_index=" + created.get("log_index").asLong());
         cluster.runCommand("backup", "create", GROUP, backup.toString()).assertExitCode(3);
