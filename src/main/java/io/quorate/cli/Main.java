@@ -1,6 +1,5 @@
 package io.quorate.cli;
 
-import java.nio.file.Path;
 import io.quorate.cli.bench.BenchCommand;
 import io.quorate.cli.bench.DemoCommand;
 import io.quorate.cli.importer.ImportCommand;
@@ -23,6 +22,7 @@ import io.quorate.cli.setup.LocalCommand;
 import io.quorate.cli.setup.NodeCommand;
 import io.quorate.cli.setup.RouterCommand;
 import io.quorate.cli.setup.UserCommand;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import picocli.CommandLine;

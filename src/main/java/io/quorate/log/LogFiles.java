@@ -3,6 +3,7 @@ package io.quorate.log;
 import io.quorate.replication.DiskCondition;
 import io.quorate.replication.DurableState;
 import io.quorate.replication.RecoveredState;
+import io.quorate.replication.TrustState;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -10,6 +11,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Objects;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,10 +35,16 @@ public final class LogFiles implements Closeable {
     private final SpaceWaiter spaceWaiter;
     private final StateFile stateFile;
     private final SegmentChain chain;
-    private final DiskWitness witness;
+    private final Path witnessPath;
     private final DiskCondition condition;
     private final RecoveredState recoveredState;
     private volatile StateFile.SavedState saved;
+
+    /**
+     * Null from an empty start until the node is readmitted. Nothing that it does meanwhile counts, so the witness of
+     * its previous disk stays valid, in case that disk was only not mounted.
+     */
+    private @Nullable DiskWitness witness;
 
     /** Returns whether the log directory holds a readable replication state. */
     public static boolean hasState(Location location) throws IOException {
@@ -86,7 +94,10 @@ public final class LogFiles implements Closeable {
         stateFile.saveState(saved);
         writeState(witnessId, state);
         chain = new SegmentChain(segmentOpener, directory, settings.segmentBytes(), scan, spaceWaiter);
-        witness = DiskWitness.create(location.witnessPath(), saved, chain.getChangeCounter());
+        witnessPath = location.witnessPath();
+        if (condition != DiskCondition.EMPTY) {
+            witness = DiskWitness.create(witnessPath, saved, chain.getChangeCounter());
+        }
         recoveredState =
                 new RecoveredState(state, scan.getLastIndex(), scan.getControlEntries(), appliedIndex.orElse(0));
         Files.deleteIfExists(fullScanMarker);
@@ -140,6 +151,9 @@ public final class LogFiles implements Closeable {
     /** Replaces the state, after making every earlier change durable. */
     public void saveState(DurableState state) throws IOException {
         chain.syncEntries();
+        if (witness == null && state.trust() != TrustState.STALE) {
+            witness = DiskWitness.create(witnessPath, saved, chain.getChangeCounter());
+        }
         writeState(saved.witnessId(), state);
     }
 
@@ -151,7 +165,9 @@ public final class LogFiles implements Closeable {
     /** Makes every change durable, then counts it in the witness. */
     void syncChanges() throws IOException {
         chain.syncEntries();
-        witness.recordChanges(saved.changeCounter(), chain.getChangeCounter());
+        if (witness != null) {
+            witness.recordChanges(saved.changeCounter(), chain.getChangeCounter());
+        }
     }
 
     /** Entries above the saved base stay, because a restart expects them. */

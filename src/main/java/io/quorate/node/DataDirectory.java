@@ -11,8 +11,10 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,6 +22,8 @@ import org.slf4j.LoggerFactory;
 public record DataDirectory(Path root) {
     private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
     private static final String QUARANTINE_NAME = "quarantine";
+    static final String DAMAGED_TABLES_NAME = "tables.damaged";
+    private static final Pattern COPY_WITHOUT_LOG = Pattern.compile("tables|tables\\.[0-9a-f-]{36}|storage-id-.*");
 
     public Path getLogDirectory() {
         return root.resolve("log");
@@ -31,6 +35,10 @@ public record DataDirectory(Path root) {
 
     Path getDamageMarker() {
         return root.resolve("tables-damaged");
+    }
+
+    public Path getQuarantineMarker() {
+        return root.resolve("quarantined.json");
     }
 
     Path getMigrationDirectory() {
@@ -99,6 +107,60 @@ public record DataDirectory(Path root) {
         } else {
             quarantine(directory);
         }
+    }
+
+    /** Lists the quarantined tables that were set aside only because {@code log/} was missing or was not theirs. */
+    List<Path> listTablesWithoutLog() throws IOException {
+        Path ownVolumeQuarantine = getTablesDirectory().resolve(QUARANTINE_NAME);
+        List<Path> copies = new ArrayList<>(List.of(ownVolumeQuarantine));
+        for (Path parent : List.of(root.resolve(QUARANTINE_NAME), ownVolumeQuarantine)) {
+            listContent(parent).stream().filter(DataDirectory::isCopyWithoutLog).forEach(copies::add);
+        }
+        return copies;
+    }
+
+    private static boolean isCopyWithoutLog(Path path) {
+        return Files.isDirectory(path)
+                && COPY_WITHOUT_LOG.matcher(path.toFile().getName()).matches();
+    }
+
+    /** Copies the markers of damage into the tables, because a run with other tables deletes them. */
+    void attachMarkers() throws IOException {
+        for (Path marker : List.of(getDamageMarker(), getQuarantineMarker())) {
+            if (Files.exists(marker) && !listContent(getTablesDirectory()).isEmpty()) {
+                Files.copy(
+                        marker,
+                        getTablesDirectory().resolve(marker.getFileName()),
+                        StandardCopyOption.REPLACE_EXISTING);
+            }
+        }
+    }
+
+    /** Deletes the current tables, and keeps the quarantined ones on their volume. */
+    void deleteTables() throws IOException {
+        listContent(getTablesDirectory()).forEach(Directories::deleteRecursively);
+    }
+
+    /** Moves {@code copy} back into the empty tables directory. {@code lastFile} moves last, so a crash can be resumed. */
+    void returnTables(Path copy, Path lastFile) throws IOException {
+        Path tables = Files.createDirectories(getTablesDirectory());
+        List<Path> markers = List.of(getDamageMarker(), getQuarantineMarker());
+        for (Path path : listContent(copy)) {
+            Path marker = root.resolve(path.getFileName());
+            if (markers.contains(marker)) {
+                Files.move(path, marker, StandardCopyOption.REPLACE_EXISTING);
+            } else if (!path.equals(lastFile) && !isCopyWithoutLog(path) && !path.endsWith(DAMAGED_TABLES_NAME)) {
+                Files.move(path, tables.resolve(path.getFileName()));
+            }
+        }
+        Directories.syncDirectory(root);
+        Directories.syncDirectory(tables);
+        Files.move(lastFile, tables.resolve(lastFile.getFileName()));
+        Directories.syncDirectory(tables);
+        if (Directories.listChildren(copy).isEmpty()) {
+            Files.delete(copy);
+        }
+        LOG.warn("moved {} back to {}, because the log of these tables has returned", copy, tables);
     }
 
     private void moveToQuarantine(Path directory, Path name, Path targetOnOwnVolume) throws IOException {

@@ -2,12 +2,14 @@ package io.quorate.node;
 
 import io.quorate.cluster.AtomicFiles;
 import io.quorate.cluster.MemoryProfile;
+import io.quorate.cluster.admin.NodeStatus;
 import io.quorate.log.DiskWitness;
 import io.quorate.log.FileOpener;
 import io.quorate.log.LogFiles;
 import io.quorate.log.LogSettings;
 import io.quorate.platform.Directories;
 import io.quorate.platform.NativeMemory;
+import io.quorate.replication.DurableState;
 import io.quorate.replication.RecoveredState;
 import io.quorate.store.NativeLibrary;
 import io.quorate.store.Store;
@@ -17,6 +19,8 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,6 +35,7 @@ public final class NodeStorage implements AutoCloseable {
     private final FileChannel lockFile;
     private final LogFiles logFiles;
     private final Store store;
+    private final boolean hasTablesWithoutLog;
 
     public NodeStorage(
             DataDirectory directory,
@@ -55,9 +60,13 @@ public final class NodeStorage implements AutoCloseable {
         if (!hasState) {
             directory.checkLogWritable();
             // Nothing says which group the remaining files belong to.
+            directory.attachMarkers();
             directory.quarantineAsNewCopy(directory.getTablesDirectory());
             directory.quarantine(directory.getLogDirectory());
+        } else {
+            returnQuarantinedTables(idFiles, storeOptions);
         }
+        hasTablesWithoutLog = idFiles.hasTablesWithoutLog();
         // New tables are created after the log's state, so that repeated failed starts quarantine no further copies.
         Store intactStore = hasState ? openIntactStore(directory, storeOptions) : null;
         // The open has shown that no other node uses the tables. Empty ones fit any log.
@@ -76,7 +85,7 @@ public final class NodeStorage implements AutoCloseable {
             if (hasForeignTables) {
                 idFiles.quarantineForeignTables();
             } else {
-                directory.quarantineUnderName(directory.getTablesDirectory(), "tables.damaged");
+                directory.quarantineUnderName(directory.getTablesDirectory(), DataDirectory.DAMAGED_TABLES_NAME);
             }
             Directories.deleteRecursively(directory.getOutgoingSnapshotDirectory());
             Files.deleteIfExists(directory.getDamageMarker());
@@ -95,6 +104,37 @@ public final class NodeStorage implements AutoCloseable {
                 recovered.state().epoch(),
                 recovered.lastIndex(),
                 recovered.appliedIndex());
+    }
+
+    /** Undoes a start without the log's volume (journal/bug-unmounted-log-needs-recovery.md). */
+    private void returnQuarantinedTables(StorageIdFiles idFiles, StoreOptions options) throws IOException {
+        Path idFile = idFiles.findQuarantinedIdFile().orElse(null);
+        if (idFile == null) {
+            return;
+        }
+        if (idFiles.hasForeignTables()) {
+            boolean isEmpty;
+            try (Store current = openIntactStore(directory, options)) {
+                isEmpty = current != null && current.getAppliedIndex() == 0;
+            }
+            if (isEmpty) {
+                directory.deleteTables();
+            } else {
+                idFiles.quarantineForeignTables();
+            }
+            Files.deleteIfExists(directory.getDamageMarker());
+        }
+        directory.returnTables(Objects.requireNonNull(idFile.getParent()), idFile);
+    }
+
+    /** Explains why this node is empty, if it has set its tables aside. Thread-safe. */
+    List<NodeStatus.Alert> listAlerts() {
+        return hasTablesWithoutLog && logFiles.getGroupId() == DurableState.NO_GROUP
+                ? List.of(new NodeStatus.Alert(
+                        "started without the log of its tables, which are kept in quarantine; if the volume of %s is not mounted, mount it and restart the node"
+                                .formatted(directory.getLogDirectory()),
+                        null))
+                : List.of();
     }
 
     /** Loads the native libraries that the constructor would otherwise load. */

@@ -5,7 +5,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -60,7 +62,30 @@ record StorageIdFiles(DataDirectory directory) {
     /** Keeps foreign tables under their id, because the quarantine may hold the only copy of the log's own. */
     void quarantineForeignTables() throws IOException {
         Path tables = directory.getTablesDirectory();
+        directory.attachMarkers();
         directory.quarantineUnderName(tables, listNames(tables).getFirst());
+    }
+
+    /** Returns the id file of the newest quarantined tables that belong to the log, unless the current tables do. */
+    Optional<Path> findQuarantinedIdFile() throws IOException {
+        List<String> logNames = listNames(directory.getLogDirectory());
+        if (logNames.isEmpty() || listNames(directory.getTablesDirectory()).equals(logNames)) {
+            return Optional.empty();
+        }
+        return directory.listTablesWithoutLog().stream()
+                .map(copy -> copy.resolve(logNames.getFirst()))
+                .filter(Files::isRegularFile)
+                .max(Comparator.comparingLong(file -> file.toFile().lastModified()));
+    }
+
+    /** Returns whether the quarantine holds tables that the return of their log would bring back. */
+    boolean hasTablesWithoutLog() throws IOException {
+        for (Path copy : directory.listTablesWithoutLog()) {
+            if (!listNames(copy).isEmpty()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Gives both directories one id. A failure is only logged, because a node must start on a full disk. */
@@ -104,6 +129,7 @@ record StorageIdFiles(DataDirectory directory) {
             return List.of();
         }
         return Directories.listChildren(parent).stream()
+                .filter(path -> !Files.isDirectory(path))
                 .map(path -> path.toFile().getName())
                 .filter(name -> name.startsWith(NAME_PREFIX))
                 .toList();

@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.quorate.cluster.MemoryProfile;
 import io.quorate.platform.Directories;
+import io.quorate.replication.DiskCondition;
+import io.quorate.replication.DurableState;
+import io.quorate.replication.TrustState;
 import io.quorate.store.StoreFixture;
 import io.quorate.store.StoreOptions;
 import java.io.IOException;
@@ -151,7 +154,7 @@ class NodeStorageTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void keepsQuarantinedTablesWhenTheirLogReturns(boolean hasTablesVolume) throws IOException {
+    void restoresQuarantinedTablesWhenTheirLogReturns(boolean hasTablesVolume) throws IOException {
         if (hasTablesVolume) {
             Files.createSymbolicLink(root.resolve("tables"), otherDisk);
         }
@@ -159,13 +162,81 @@ class NodeStorageTest {
         String storageId = readStorageId(root);
         Path unmountedLog = Files.move(root.resolve("log"), root.resolve("unmounted"));
         createTables(root);
+        String interimId = readStorageId(root);
 
         Directories.deleteRecursively(root.resolve("log"));
         Files.move(unmountedLog, root.resolve("log"));
 
-        assertThat(readAppliedIndex()).isZero();
-        assertThat(root.resolve(hasTablesVolume ? "tables/quarantine" : "quarantine/tables", storageId))
+        assertThat(readAppliedIndex()).isEqualTo(1);
+        assertThat(root.resolve("tables").resolve(storageId)).exists();
+        assertThat(root.resolve(hasTablesVolume ? "tables/quarantine" : "quarantine", interimId, interimId))
                 .exists();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void staysVerifiedAfterStartsWithUnmountedLog(boolean hasTablesVolume) throws IOException {
+        if (hasTablesVolume) {
+            Files.createSymbolicLink(root.resolve("tables"), otherDisk);
+        }
+        createTables(root);
+        saveState(TrustState.VERIFIED);
+
+        for (int roundCount = 0; roundCount < 3; roundCount++) {
+            swapLogs();
+            assertThat(readAppliedIndex()).isZero();
+            try (NodeStorage storage = openStorage()) {
+                assertThat(storage.listAlerts()).singleElement().asString().contains("not mounted");
+            }
+            swapLogs();
+
+            try (NodeStorage storage = openStorage()) {
+                assertThat(storage.getStore().getAppliedIndex()).isEqualTo(1);
+                assertThat(storage.getLogFiles().getCondition()).isEqualTo(DiskCondition.MATCHES_WITNESS);
+                assertThat(storage.listAlerts()).isEmpty();
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"STALE, MATCHES_WITNESS", "VERIFIED, BEHIND_WITNESS"})
+    void distrustsReturnedLogOnlyIfTheOtherLogHasCounted(TrustState interimTrust, DiskCondition expectedCondition)
+            throws IOException {
+        createTables(root);
+        saveState(TrustState.VERIFIED);
+        swapLogs();
+        saveState(interimTrust);
+        swapLogs();
+
+        try (NodeStorage storage = openStorage()) {
+            assertThat(storage.getLogFiles().getCondition()).isEqualTo(expectedCondition);
+        }
+    }
+
+    @Test
+    void keepsReturnedTablesMarkedAsDamaged() throws IOException {
+        createTables(root);
+        try (NodeStorage storage = openStorage()) {
+            storage.markTablesDamaged();
+        }
+        swapLogs();
+        openStorage().close();
+        swapLogs();
+
+        assertThat(readAppliedIndex()).isZero();
+    }
+
+    private void saveState(TrustState trust) throws IOException {
+        try (NodeStorage storage = openStorage()) {
+            storage.getLogFiles().saveState(DurableState.EMPTY.withGroupId(1).withTrust(trust));
+        }
+    }
+
+    /** Mounts or unmounts the log's volume over a writable directory. */
+    private void swapLogs() throws IOException {
+        Path visibleLog = Files.move(root.resolve("log"), root.resolve("moved"));
+        Files.move(Files.createDirectories(root.resolve("hidden")), root.resolve("log"));
+        Files.move(visibleLog, root.resolve("hidden"));
     }
 
     @ParameterizedTest

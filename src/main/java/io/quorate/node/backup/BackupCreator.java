@@ -1,7 +1,5 @@
 package io.quorate.node.backup;
 
-import org.jspecify.annotations.Nullable;
-import io.quorate.store.ReadView;
 import io.quorate.cluster.Deadline;
 import io.quorate.cluster.OperationException;
 import io.quorate.cluster.admin.AdminClient;
@@ -17,6 +15,7 @@ import io.quorate.node.snapshot.IncomingDirectory;
 import io.quorate.node.snapshot.SnapshotDownload;
 import io.quorate.platform.Directories;
 import io.quorate.replication.NodeId;
+import io.quorate.store.ReadView;
 import io.quorate.store.Store;
 import io.quorate.store.StoreCheckpoint;
 import io.quorate.store.StoreException;
@@ -39,6 +38,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
 
 /** Copies a node's tables into a directory. After a failure the directory keeps the partial copy, which a later run continues. */
 public final class BackupCreator {

@@ -1,7 +1,7 @@
 package io.quorate.node.backup;
 
-import java.time.Instant;
 import io.quorate.cluster.admin.GroupMember;
+import java.time.Instant;
 
 /**
  * The node to copy.

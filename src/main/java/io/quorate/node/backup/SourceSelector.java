@@ -1,6 +1,5 @@
 package io.quorate.node.backup;
 
-import java.time.Instant;
 import io.quorate.cluster.Deadline;
 import io.quorate.cluster.OperationException;
 import io.quorate.cluster.admin.ClusterClient;
@@ -9,6 +8,7 @@ import io.quorate.cluster.admin.NodeStatus;
 import io.quorate.cluster.admin.check.CheckReport;
 import io.quorate.cluster.admin.check.GroupCheck;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.Objects;
 import java.util.OptionalLong;

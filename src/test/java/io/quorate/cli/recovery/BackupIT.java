@@ -1,13 +1,13 @@
 package io.quorate.cli.recovery;
 
-import io.quorate.store.ReadView;
-import io.quorate.store.StoreCheckpoint;
 import static io.quorate.cli.recovery.RecoveryFixture.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.cluster.security.Credentials;
 import io.quorate.platform.Directories;
 import io.quorate.replication.Succession;
+import io.quorate.store.ReadView;
+import io.quorate.store.StoreCheckpoint;
 import io.quorate.testing.ClusterFixture;
 import io.quorate.testing.CommandResult;
 import java.io.IOException;
