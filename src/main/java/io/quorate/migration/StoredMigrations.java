@@ -209,13 +209,8 @@ public final class StoredMigrations implements EntryHandler, MigrationEnvironmen
         if (plan.hasRule(MigrationPlan.Rule.RESET_AUTO_INCREMENT)) {
             applier.resetAutoIncrement(plan.target().id(), autoIncrement);
         }
-        if (getGroupVersion().isAtLeast(GroupVersion.V3) && CounterHistory.replacesCounter(plan)) {
-            stateMachine
-                    .getMigrations()
-                    .findQueueHead(plan.source().id())
-                    .ifPresent(migration ->
-                            CounterHistory.saveFormerCounter(migration.getId(), formerCounter, applier.getBatch()));
-        }
+        if (getGroupVersion().isAtLeast(GroupVersion.V3)) {
+ CounterHistory.recordCutOver(store, stateMachine.getMigrations(), plan, formerCounter); }
         return applier.getCatalog().getSchemaVersion();
     }
 

@@ -184,7 +184,7 @@ final class MigrationPlanner {
             TableDefinition inverse = planInverse(spec.revertedId(), RowNumberColumn.removeFrom(source));
             checkConstraintNames(source, inverse);
             MigrationPlan plan = new MigrationPlan(layoutVersion, source, inverse, 0);
-            return CounterHistory.planCounter(store, migrations.get(), spec.revertedId(), plan);
+            return CounterHistory.planCounter(store, migrations.get(), plan, true);
         }
         if (!source.hasName(spec.database(), spec.table())) {
             throw new SqlException(
@@ -229,7 +229,7 @@ final class MigrationPlanner {
     private MigrationPlan planCounter(MigrationPlan plan) {
         return restartsCounter(plan)
                 ? resetCounter(plan)
-                : CounterHistory.raiseLoweredCounter(store, migrations.get(), plan);
+                : CounterHistory.planCounter(store, migrations.get(), plan, false);
     }
 
     /** A rewrite removes the values of every dropped column, so it must not copy them into the row ids. */

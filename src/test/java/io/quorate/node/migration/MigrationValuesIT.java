@@ -254,6 +254,23 @@ class MigrationValuesIT {
         assertThat(generateId(table)).isEqualTo(expectedId);
     }
 
+    @Test
+    void repeatsNoIdOfAnEarlierRangeInATypeThatCannotStoreTheFormerCounter() throws SQLException {
+        MigratingTable table = revertCounterChange(
+                "MODIFY id INT AUTO_INCREMENT, AUTO_INCREMENT = 2000",
+                "INSERT INTO items SET n = 1",
+                "ALTER TABLE items AUTO_INCREMENT = 32767",
+                "INSERT INTO items (n) VALUES (1), (2)",
+                "DELETE FROM items");
+
+        assertSqlError(1467, () -> table.executeSql("ALTER TABLE items MODIFY id SMALLINT AUTO_INCREMENT"))
+                .hasMessageContaining("choose a wider type");
+        table.failOver();
+        table.executeSql("ALTER TABLE items MODIFY id SMALLINT UNSIGNED AUTO_INCREMENT");
+
+        assertThat(generateId(table)).isEqualTo("32769");
+    }
+
     /** Runs {@code statements} between {@code change} and its revert. */
     private static MigratingTable revertCounterChange(String change, String... statements) throws SQLException {
         MigratingTable table = new MigratingTable(CLUSTER);
