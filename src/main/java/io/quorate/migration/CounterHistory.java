@@ -35,7 +35,8 @@ public final class CounterHistory {
                 batch.putMetadata(VERSION_3_KEY_PREFIX + spec.id(), record.toByteArray());
             }
         } else if (UsedIds.replacesCounter(plan) || plan.hasRule(MigrationPlan.Rule.RESET_AUTO_INCREMENT)) {
-            UsedIds usedIds = readUsedIds(store, migrations, tableId).applyCutOver(plan, spec.revertedId() != null, formerCounter);
+            UsedIds usedIds = readUsedIds(store, migrations, tableId)
+                    .applyCutOver(plan, spec.revertedId() != null, formerCounter);
             batch.putMetadata(KEY_PREFIX + tableId, usedIds.encode());
             store.listMetadata(KEY_PREFIX).keySet().stream()
                     .filter(key -> applier.getCatalog().findTable(Long.parseLong(key)) == null)
@@ -63,7 +64,10 @@ public final class CounterHistory {
                 // Without a record, which began with version 3, any id below the counter may have been used.
                 usedIds = record == null
                         ? UsedIds.INITIAL
-                        : usedIds.applyCutOver(completed.build().plan(), migration.spec().revertedId() != null, new ByteReader(record).readVarLong());
+                        : usedIds.applyCutOver(
+                                completed.build().plan(),
+                                migration.spec().revertedId() != null,
+                                new ByteReader(record).readVarLong());
             }
         }
         return usedIds;

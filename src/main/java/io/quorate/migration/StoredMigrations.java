@@ -210,7 +210,8 @@ public final class StoredMigrations implements EntryHandler, MigrationEnvironmen
             applier.resetAutoIncrement(plan.target().id(), autoIncrement);
         }
         if (getGroupVersion().isAtLeast(GroupVersion.V3)) {
- CounterHistory.recordCutOver(store, stateMachine.getMigrations(), plan, formerCounter); }
+            CounterHistory.recordCutOver(store, stateMachine.getMigrations(), plan, formerCounter);
+        }
         return applier.getCatalog().getSchemaVersion();
     }
 

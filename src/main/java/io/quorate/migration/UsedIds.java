@@ -30,7 +30,9 @@ record UsedIds(long currentStart, List<Range> ranges) {
     /** Returns whether the cut-over of {@code plan} sets the counter, or changes which column uses it. */
     static boolean replacesCounter(MigrationPlan plan) {
         return plan.autoIncrement() != 0
-                || !findColumn(plan.source()).map(Column::id).equals(findColumn(plan.target()).map(Column::id));
+                || !findColumn(plan.source())
+                        .map(Column::id)
+                        .equals(findColumn(plan.target()).map(Column::id));
     }
 
     /** Returns the state after the cut-over of {@code plan}, before which the table had {@code counter}. */
@@ -39,13 +41,17 @@ record UsedIds(long currentStart, List<Range> ranges) {
         boolean isReset = plan.hasRule(MigrationPlan.Rule.RESET_AUTO_INCREMENT);
         long start = getMax(isReset ? 1 : counter, plan.autoIncrement());
         // As in MySQL, a statement that resets the counter permits the reuse of the ids above it.
-        Optional<Integer> resetColumnId = findColumn(plan.target()).map(Column::id).filter(_ -> isReset && !isRevert);
+        Optional<Integer> resetColumnId =
+                findColumn(plan.target()).map(Column::id).filter(_ -> isReset && !isRevert);
         List<Range> kept = new ArrayList<>();
         for (Range range : listRanges(plan.source(), counter)) {
             if (!resetColumnId.equals(Optional.of(range.columnId()))) {
                 kept.add(range);
             } else if (range.startBitLength() <= getBitLength(start)) {
-                kept.add(new Range(range.columnId(), range.startBitLength(), isAbove(range.counter(), start) ? start : range.counter()));
+                kept.add(new Range(
+                        range.columnId(),
+                        range.startBitLength(),
+                        isAbove(range.counter(), start) ? start : range.counter()));
             }
         }
         kept.removeIf(range -> plan.target().findColumnById(range.columnId()).isEmpty());
@@ -82,7 +88,11 @@ record UsedIds(long currentStart, List<Range> ranges) {
             throw new SqlException(
                     ErrorCode.AUTO_INCREMENT_EXHAUSTED,
                     "Column '%s' had the counter %s before a revert, and type %s could generate its ids again; choose a wider type, or add AUTO_INCREMENT=%s to permit that"
-                            .formatted(column.name(), Long.toUnsignedString(highestCounter), column.type().toSql(), Long.toUnsignedString(counter)));
+                            .formatted(
+                                    column.name(),
+                                    Long.toUnsignedString(highestCounter),
+                                    column.type().toSql(),
+                                    Long.toUnsignedString(counter)));
         }
         return withCounter(plan, highestCounter);
     }

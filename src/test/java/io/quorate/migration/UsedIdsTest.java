@@ -15,10 +15,12 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class UsedIdsTest {
-    private static final List<TableDefinition> LAYOUTS = List.of("TINYINT", "TINYINT UNSIGNED", "SMALLINT", "SMALLINT UNSIGNED", "INT").stream()
-            .map(type -> ((CreateTable) DdlParser.parseStatement("CREATE TABLE t (id " + type + " AUTO_INCREMENT PRIMARY KEY)", "shop"))
-                    .buildDefinition(Collation.DEFAULT, ZoneOffset.UTC))
-            .toList();
+    private static final List<TableDefinition> LAYOUTS =
+            List.of("TINYINT", "TINYINT UNSIGNED", "SMALLINT", "SMALLINT UNSIGNED", "INT").stream()
+                    .map(type -> ((CreateTable) DdlParser.parseStatement(
+                                    "CREATE TABLE t (id " + type + " AUTO_INCREMENT PRIMARY KEY)", "shop"))
+                            .buildDefinition(Collation.DEFAULT, ZoneOffset.UTC))
+                    .toList();
 
     private UsedIds usedIds = UsedIds.INITIAL;
     private TableDefinition table = LAYOUTS.getFirst();
@@ -56,7 +58,13 @@ class UsedIdsTest {
                 long previousCounter = counter;
                 if (random.nextInt(3) == 0) {
                     long highestId = generatedIds.stream().reduce(counter, Math::max);
-                    cutOver(new MigrationPlan(1, table, LAYOUTS.getLast(), highestId + 1 + random.nextInt(1 << random.nextInt(17))), false);
+                    cutOver(
+                            new MigrationPlan(
+                                    1,
+                                    table,
+                                    LAYOUTS.getLast(),
+                                    highestId + 1 + random.nextInt(1 << random.nextInt(17))),
+                            false);
                 } else {
                     changeTypeUnlessRefused(LAYOUTS.get(random.nextInt(LAYOUTS.size())), random.nextBoolean());
                 }
@@ -80,9 +88,12 @@ class UsedIdsTest {
 
     private void cutOver(MigrationPlan plan, boolean isRevert) {
         if (UsedIds.replacesCounter(plan)) {
-            usedIds = UsedIds.decode(usedIds.applyCutOver(plan, isRevert, counter).encode());
+            usedIds =
+                    UsedIds.decode(usedIds.applyCutOver(plan, isRevert, counter).encode());
         }
-        counter = plan.hasRule(MigrationPlan.Rule.RESET_AUTO_INCREMENT) ? plan.autoIncrement() : Math.max(counter, plan.autoIncrement());
+        counter = plan.hasRule(MigrationPlan.Rule.RESET_AUTO_INCREMENT)
+                ? plan.autoIncrement()
+                : Math.max(counter, plan.autoIncrement());
         table = plan.target();
     }
 }

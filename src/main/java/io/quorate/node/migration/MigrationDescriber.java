@@ -14,6 +14,7 @@ import io.quorate.migration.MigrationSpec;
 import io.quorate.migration.Migrations;
 import io.quorate.migration.Stage;
 import io.quorate.migration.cutover.GroupProgress;
+import io.quorate.migration.cutover.HighestProgress;
 import io.quorate.migration.cutover.MigrationController;
 import io.quorate.migration.shadow.ShadowProgress;
 import io.quorate.node.migration.MigrationMessage.Report;
@@ -24,7 +25,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +41,7 @@ final class MigrationDescriber {
     private final MigrationDrivers drivers;
     private final MigrationPlanner planner;
     private final RolloutFences fences;
+    private final HighestProgress highestProgress = new HighestProgress();
 
     MigrationDescriber(
             String group,
@@ -242,9 +246,14 @@ final class MigrationDescriber {
                 reports.listLastReports(running.buildId()),
                 reports.listVoters().size(),
                 migration.controls().maxRowsPerSecond());
-        return reports.findLocalBuild(running.buildId())
+        GroupProgress current = reports.findLocalBuild(running.buildId())
                 .map(primary -> majority.includePrimary(primary, migration.getElapsedTime(Instant.now())))
                 .orElse(majority);
+        Set<Long> runningBuildIds = migrations.get().listUnfinished().stream()
+                .flatMap(other ->
+                        other.stage() instanceof Stage.Running build ? Stream.of(build.buildId()) : Stream.empty())
+                .collect(Collectors.toSet());
+        return highestProgress.raiseProgress(running.buildId(), current, runningBuildIds);
     }
 
     private static double toSeconds(Duration duration) {
