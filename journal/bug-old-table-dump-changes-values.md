@@ -1,4 +1,4 @@
-# A dump of an old table loaded with other values, or not at all (partly open)
+# A dump of an old table loaded with other values, or not at all
 
 A model that tested 622b91dc found this regression with `mysqldump` of tables of 6b45cd6, and one that tested [the fixes of literals](bug-literals-and-invalid-dates.md) found more cases.
 
@@ -22,7 +22,17 @@ The comment is versioned because clients can strip ordinary ones. `ALTER TABLE` 
 **Check.** A second model made 24 tables with 6b45cd6 and reloaded their dump during and after a rolling upgrade; every value matched. MySQL 8.4 loaded the dump as it does without the comments:
 with its own values for `DATE(v)` and `FIND_IN_SET`, and with errors for `HOUR(TIME'839:00:00')` and a date with white space beside a computed operand.
 
-**Open.** A dump that 6b45cd6 itself made has no comment, so every case above remains for it, and a negative `YEAR(d) - 2000` gets 1690. Its statements equal those of a dump of MySQL,
-which need [MySQL's rules](bug-control-characters-in-values.md). Take the dump again after the upgrade, or add the comment before each expression's closing parenthesis.
+**A dump that 6b45cd6 itself made** has no comment, so every case above remained for it, and a negative `YEAR(d) - 2000` got 1690. `SET quorate_expression_v2 = ON` now makes each `CREATE TABLE`
+of a session select version 2 for all of its expressions. The table stores that version, and its next dump has the comments.
 
-**Tests.** The `reloads` tests of `StoredYearUpgradeTest`. `reloadsDumpOfEarlierRelease` has one expected failure for each open case, and shows that the comment repairs it.
+**Why the server cannot choose by itself.** The choice needs a sign of the dump's origin, and none reaches it:
+
+- The statements are the same. `CREATE TABLE u (s DATE, g INT AS (year(s) - 2000))` must store -30 for 1970 if it came from 6b45cd6, and give 1690 if it came from MySQL, which needs [MySQL's rules](bug-control-characters-in-values.md).
+  Spacing or case that hints at the printer would make the meaning of a typed statement depend on its spelling.
+- The header that names the source's version is an ordinary comment, which clients may strip and a partial dump lacks.
+- The rows cannot decide, because `mysqldump` omits the values of generated columns. There is nothing to compare.
+- Evaluating both versions and refusing a difference would refuse valid rows of MySQL's dumps.
+
+A node of 0.2.0 does not know the variable, so load such a dump after every node is upgraded.
+
+**Tests.** The `reloads` tests of `StoredYearUpgradeTest`. `reloadsDumpOfEarlierRelease` expected a failure for each case without the comment; it now loads each with the variable, and again with the comment.

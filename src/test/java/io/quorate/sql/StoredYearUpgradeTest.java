@@ -12,7 +12,6 @@ import io.quorate.sql.parse.StatementParser;
 import io.quorate.sql.stored.PortableExpression;
 import io.quorate.sql.syntax.Node;
 import io.quorate.store.GroupVersion;
-import io.quorate.testing.ExpectedFailure;
 import java.time.Duration;
 import java.time.ZoneOffset;
 import java.util.List;
@@ -247,18 +246,28 @@ class StoredYearUpgradeTest extends EngineTestBase {
         String create = "CREATE TABLE u (" + elements + ")";
         String insert = "INSERT INTO u (s) VALUES (" + operand + ")";
         engine.raiseGroupVersion();
-        first.executeAll("SET sql_mode = 'NO_AUTO_VALUE_ON_ZERO'");
-        List<String> replies = List.of(first.execute(create), first.execute(insert), first.execute("SELECT g FROM u"));
-
-        ExpectedFailure.assertStillFails(
-                "bug-old-table-dump-changes-values",
-                () -> assertThat(replies).containsExactly("ok 0", "ok 1", expected));
+        first.executeAll("SET sql_mode = 'NO_AUTO_VALUE_ON_ZERO', quorate_expression_v2 = ON", create, insert);
+        assertThat(first.execute("SELECT g FROM u")).isEqualTo(expected);
+        assertThat(readDefinition()).contains(ExpressionDeclaration.VERSION_2_COMMENT);
 
         first.executeAll(
-                "DROP TABLE IF EXISTS u",
+                "SET quorate_expression_v2 = DEFAULT",
+"DROP TABLE u",
                 create.replaceFirst("\\)( STORED)?\\)$", " /*!999999 QUORATE_EXPRESSION_V2 */$0"),
                 insert);
         assertThat(first.execute("SELECT g FROM u")).isEqualTo(expected);
+    }
+
+    @Test
+    void selectsVersion2OnlyInSessionWithVariable() {
+        engine.raiseGroupVersion();
+        first.executeAll(
+                "SET quorate_expression_v2 = ON",
+                "CREATE TABLE u (d DATE CHECK (YEAR(d) - 2000 < 50))",
+                "INSERT INTO u (d) VALUES ('1970-01-01')");
+        second.executeAll("CREATE TABLE v (d DATE CHECK (YEAR(d) - 2000 < 50))");
+
+        assertThat(first.execute("INSERT INTO v (d) VALUES ('1970-01-01')")).isEqualTo("error 3819");
     }
 
     private String readDefinition() {

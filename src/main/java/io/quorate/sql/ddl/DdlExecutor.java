@@ -2,6 +2,7 @@ package io.quorate.sql.ddl;
 
 import static java.util.Objects.requireNonNull;
 
+import io.quorate.sql.parse.ExpressionDeclaration;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.RowNumberColumn;
 import io.quorate.schema.SqlException;
@@ -36,7 +37,7 @@ public final class DdlExecutor {
     public void checkSupported(String statementText, StatementContext context) {
         DeferredChecks checks = new DeferredChecks();
         DdlStatement statement = DdlParser.parseStatement(
-                TokenCursor.convertToDefaultMode(statementText, context.getLexicalMode()),
+                createCursor(TokenCursor.convertToDefaultMode(statementText, context.getLexicalMode()), context),
                 context.getDatabase(),
                 checks);
         if (statement instanceof CreateTable create) {
@@ -73,11 +74,22 @@ public final class DdlExecutor {
     /** The caller holds the {@link SchemaLock}. The statement is restarted if its names may have a new meaning. */
     public UpdateResult execute(String statementText, StatementContext context) {
         String sql = TokenCursor.convertToDefaultMode(statementText, context.getLexicalMode());
-        DdlStatement statement = DdlParser.parseStatement(sql, context.getDatabase());
+        DdlStatement statement = DdlParser.parseStatement(createCursor(sql, context), context.getDatabase());
         long epoch = context.requireWritableEpoch();
         return statement instanceof AlterTable alter
                 ? alterTable(epoch, alter, sql, context)
                 : changeCatalog(epoch, statement, context);
+    }
+
+    /** The session selects no version for ALTER TABLE, which every node parses again from its text alone. */
+    private static TokenCursor createCursor(String sql, StatementContext context) {
+        TokenCursor cursor = TokenCursor.of(sql);
+        if (cursor.peekToken(0).hasText("CREATE")
+                && cursor.peekToken(1).hasText("TABLE")
+                && "ON".equals(context.listSystemVariables(false).get(ExpressionDeclaration.VERSION_2_VARIABLE))) {
+            cursor.selectVersion2Expressions();
+        }
+        return cursor;
     }
 
     private UpdateResult alterTable(long epoch, AlterTable alter, String sql, StatementContext context) {

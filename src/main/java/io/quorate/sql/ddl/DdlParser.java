@@ -52,15 +52,19 @@ public final class DdlParser {
 
     /** Parses one statement, which may have comments and a final semicolon. */
     public static DdlStatement parseStatement(String sql, @Nullable String defaultDatabase) {
+        return parseStatement(TokenCursor.of(sql), defaultDatabase);
+    }
+
+    static DdlStatement parseStatement(TokenCursor cursor, @Nullable String defaultDatabase) {
         DeferredChecks checks = new DeferredChecks();
-        DdlStatement statement = parseStatement(sql, defaultDatabase, checks);
+        DdlStatement statement = parseStatement(cursor, defaultDatabase, checks);
         checks.throwFirstError();
         return statement;
     }
 
     /** The statement must not be executed if {@code checks} then has an error. */
-    static DdlStatement parseStatement(String sql, @Nullable String defaultDatabase, DeferredChecks checks) {
-        return parseStatement(sql, defaultDatabase, checks, error -> {
+    static DdlStatement parseStatement(TokenCursor cursor, @Nullable String defaultDatabase, DeferredChecks checks) {
+        return parseStatement(cursor, defaultDatabase, checks, error -> {
             throw error;
         });
     }
@@ -70,7 +74,7 @@ public final class DdlParser {
         List<SqlException> errors = new ArrayList<>();
         collectError(errors, () -> {
             DeferredChecks checks = new DeferredChecks();
-            DdlStatement statement = parseStatement(sql, "", checks, errors::add);
+            DdlStatement statement = parseStatement(TokenCursor.of(sql), "", checks, errors::add);
             collectError(errors, checks::throwFirstError);
             if (statement instanceof CreateTable create) {
                 create.listValidations().forEach(validation -> collectError(errors, validation));
@@ -91,8 +95,7 @@ public final class DdlParser {
     }
 
     private static DdlStatement parseStatement(
-            String sql, @Nullable String defaultDatabase, DeferredChecks checks, Consumer<SqlException> errorHandler) {
-        TokenCursor cursor = TokenCursor.of(sql);
+            TokenCursor cursor, @Nullable String defaultDatabase, DeferredChecks checks, Consumer<SqlException> errorHandler) {
         DdlStatement statement = new DdlParser(cursor, defaultDatabase, errorHandler, checks).readStatement();
         cursor.expectEnd();
         return statement;

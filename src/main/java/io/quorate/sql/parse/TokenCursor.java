@@ -36,6 +36,7 @@ public final class TokenCursor {
 
     private int parameterCount;
     private int position;
+    private boolean selectsVersion2Expressions;
     private @Nullable SqlException deferredError;
 
     public TokenCursor(StatementText statement) {
@@ -48,6 +49,15 @@ public final class TokenCursor {
             tokens.add(createToken(lexer));
         }
         groupEnds = matchParentheses(tokens);
+    }
+
+    /** Makes every later {@link ExpressionDeclaration} select version 2, as its comment does. */
+    public void selectVersion2Expressions() {
+        selectsVersion2Expressions = true;
+    }
+
+    boolean selectsVersion2Expressions() {
+        return selectsVersion2Expressions;
     }
 
     private static int[] matchParentheses(List<Token> tokens) {

@@ -2,6 +2,7 @@ package io.quorate.sql.session;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.quorate.sql.parse.ExpressionDeclaration;
 import io.quorate.platform.Resources;
 import io.quorate.schema.CharacterSet;
 import io.quorate.schema.Collation;
@@ -71,7 +72,7 @@ final class SystemVariables {
 
     private static void defineSettings() {
         defineSwitches(true, "autocommit", "sql_notes");
-        defineSwitches(false, "transaction_read_only", "sql_safe_updates");
+        defineSwitches(false, "transaction_read_only", "sql_safe_updates", ExpressionDeclaration.VERSION_2_VARIABLE);
         defineVariables(
                 "utf8mb4", SystemVariables::parseCharacterSet, "character_set_client", "character_set_connection");
         defineVariables(
