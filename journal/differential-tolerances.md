@@ -12,7 +12,7 @@ The changed test classes are `DataStatementGenerator`, `ExpressionGenerator`, `D
 | No prepared `INSERT IGNORE` on a table with an unsigned column | Both get the parameters, except that MySQL gets a negative integer as a literal | Nothing |
 | No upsert of a nullable column | Generated, and the table is compared afterwards | MySQL counts a few unchanged rows with a NULL as changed. `UNCHANGED_ROW_COUNTED` bounds that at 0.1%. |
 | `sql_safe_updates`: no fractional upper bound in `BETWEEN` | Generated, as is `LAST_INSERT_ID(2)` | [Fixed refusals](bug-safe-updates-refuses-more.md), and those below |
-| No parameters in select lists | Quorate gets integers and plain strings as parameters, and MySQL their literals | [A negative value for an unsigned result](bug-prepared-result-has-wrong-signedness.md), now fixed. Other literals stay, because their text decides a type, as in `TIME('12:00:00.5')` and `ROUND(x, 2)`. |
+| No parameters in select lists | Quorate gets integers as parameters and MySQL their literals, or [both get plain strings as parameters](bug-string-parameter-changes-stored-number.md) | [A negative value for an unsigned result](bug-prepared-result-has-wrong-signedness.md), now fixed. Other literals stay, because their text decides a type, as in `TIME('12:00:00.5')` and `ROUND(x, 2)`. |
 | Insert ids, and the signedness and scale of computed columns, were not compared | Compared | Nothing |
 | Any error 1235 passed, up to 5% | Only the features in `unsupported.txt` do; all others together may reach 0.3%, and both kinds 5% | No unexpected refusal |
 | Nine errors of `ALTER TABLE` were interchangeable, up to 0.2% | 0.1% each for MySQL's 1265 in place of 1138, and for the rest | In about 80 seeds, ten of the first kind, and seven in which the servers reported different faults of the table |

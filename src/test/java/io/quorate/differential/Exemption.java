@@ -24,6 +24,10 @@ enum Exemption {
     NULL_REPORTED_AS_TRUNCATION(0.001),
     /** Both servers rejected an ALTER TABLE with several actions, but with different codes. */
     OTHER_ACTION_ERROR(0.001),
+    /** Both servers rejected a write for a number that is out of range, but with different codes. */
+    OTHER_OVERFLOW_ERROR(0.005),
+    /** MySQL rejects the negation of a placeholder in an unsigned context, and Quorate computes it as for a literal. */
+    NEGATED_UNSIGNED_PARAMETER(0.005),
     /** Both servers rejected a mutated statement, but only one of them for its syntax. */
     OTHER_FIRST_ERROR(0.001),
     /** MySQL gave Quorate's answer to one of the {@link EquivalentStatements}, but not to the statement itself. */

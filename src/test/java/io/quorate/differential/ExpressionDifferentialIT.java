@@ -55,6 +55,18 @@ class ExpressionDifferentialIT {
     }
 
     @Test
+    void convertsStringParametersAsMysqlOrRefuses() throws SQLException {
+        ComparisonReport report = new ComparisonReport();
+        try (Connection quorate = CLUSTER.connectToPrimary("g1");
+                Connection mysql = MYSQL.openConnection()) {
+            ServerPair servers = new ServerPair(quorate, mysql, "parameters", report);
+            StringParameterRun.createTable(servers);
+            Seeds.listSeeds().forEach(seed -> new StringParameterRun(servers, seed).compareServers());
+        }
+        report.assertAgreement();
+    }
+
+    @Test
     void keepsSignednessOfPreparedResult() throws SQLException {
         try (Connection quorate = CLUSTER.connectToPrimary("g1")) {
             SqlAssertions.executeSql(

@@ -36,7 +36,8 @@ final class ServerPair {
     private static final Pattern UPSERT =
             Pattern.compile("(?s)INSERT INTO t \\(.* ON DUPLICATE KEY UPDATE (\\w+) = .*");
 
-    private static final Pattern SELECT_LIST_PARAMETER = Pattern.compile("\\d{1,18}|'[\\p{ASCII}&&[^-:]]*'");
+    private static final Pattern SELECT_LIST_INTEGER = Pattern.compile("\\d{1,18}");
+    private static final Pattern SELECT_LIST_STRING = Pattern.compile("'[\\p{ASCII}&&[^-:]]*'");
 
     /** The errors for a negative number in a BIGINT UNSIGNED, and for a binary string in a text or JSON column. */
     private static final Set<Integer> LITERAL_ERRORS = Set.of(1264, 1366, 3144);
@@ -131,6 +132,51 @@ final class ServerPair {
         return actual;
     }
 
+    /** Sends the same parameters to both servers. A write is compared by the rows that it leaves, and rolled back. */
+    void compareParameters(ParameterizedStatement statement, String context) {
+        List<Outcome> actual = executeAndReadTable(quorate, statement);
+        if (actual.getFirst().hasErrorCode(ErrorCode.NOT_SUPPORTED.getNumber())) {
+            report.addRefusal(((Outcome.Failure) actual.getFirst()).message());
+            return;
+        }
+        List<Outcome> expected = callReference(statement.text(), () -> executeAndReadTable(mysql, statement));
+        if (expected.getFirst() instanceof Outcome.Failure failure && !failure.matches(actual.getFirst())) {
+            if (isOverflow(failure) && isOverflow(actual.getFirst())) {
+                report.addExemption(Exemption.OTHER_OVERFLOW_ERROR);
+                return;
+            }
+            if (failure.message().contains("BIGINT UNSIGNED value is out of range in '-(")) {
+                report.addExemption(Exemption.NEGATED_UNSIGNED_PARAMETER);
+                return;
+            }
+        }
+        IntStream.range(0, actual.size())
+                .filter(index -> !expected.get(index).matches(actual.get(index)))
+                .findFirst()
+                .ifPresentOrElse(
+                        index -> addDifference(
+                                statement.text(),
+                                expected.get(index),
+                                actual.get(index),
+                                "parameters: " + statement.values() + ", " + context),
+                        report::addMatch);
+    }
+
+    private static boolean isOverflow(Outcome outcome) {
+        return IntStream.of(1264, 1292, 1690).anyMatch(outcome::hasErrorCode);
+    }
+
+    private static List<Outcome> executeAndReadTable(Connection connection, ParameterizedStatement statement) {
+        if (statement.text().startsWith("SELECT")) {
+            return List.of(statement.executeOn(connection));
+        }
+        Outcome.executeStatement(connection, "BEGIN");
+        List<Outcome> outcomes = List.of(
+                statement.executeOn(connection), Outcome.executeStatement(connection, "SELECT * FROM t ORDER BY id"));
+        Outcome.executeStatement(connection, "ROLLBACK");
+        return outcomes;
+    }
+
     /** Compares only whether the servers accept a statement, reject its syntax, or reject it for another reason. */
     void compareAcceptance(String sql, Outcome actual, Supplier<Outcome> reference) {
         if (actual.hasErrorCode(ErrorCode.NOT_SUPPORTED.getNumber())) {
@@ -187,30 +233,41 @@ final class ServerPair {
                 : "";
     }
 
-    /**
-     * An integer or a plain string as a parameter of a select list must act as the literal that MySQL gets. The literals
-     * whose text decides the type of the result stay.
-     */
+    /** An integer as a parameter of a select list must act as the literal that MySQL gets. */
     private Outcome executeOnQuorate(String sql, boolean prepared) {
-        return prepared
-                        && sql.contains(" AS e FROM t")
-                        && !sql.matches(
-                                "(?s).*( AS \\w+|ROUND|TRUNCATE|FLOOR|CEIL|TIME|TIMESTAMP|TIMEDIFF|CONVERT_TZ)\\(.*")
-                ? ParameterizedStatement.extractLiterals(
-                                sql, SELECT_LIST_PARAMETER.asMatchPredicate().negate())
-                        .executeOn(quorate)
+        return prepared && hasSelectListParameters(sql)
+                ? executeWithParameters(quorate, sql, bindsStrings(sql) ? SELECT_LIST_STRING : SELECT_LIST_INTEGER)
                 : executeStatement(quorate, sql, prepared);
+    }
+
+    /** The literals whose text decides the type of the result stay. */
+    private static boolean hasSelectListParameters(String sql) {
+        return sql.contains(" AS e FROM t")
+                && !sql.matches("(?s).*( AS \\w+|ROUND|TRUNCATE|FLOOR|CEIL|TIME|TIMESTAMP|TIMEDIFF|CONVERT_TZ)\\(.*");
+    }
+
+    /** Selects half of the select lists, whose plain strings both servers get as parameters. */
+    private static boolean bindsStrings(String sql) {
+        return sql.chars().filter(Character::isDigit).count() % 2 == 0;
+    }
+
+    private static Outcome executeWithParameters(Connection connection, String sql, Pattern literals) {
+        return ParameterizedStatement.extractLiterals(sql, literals.asMatchPredicate().negate())
+                .executeOn(connection);
     }
 
     /** Under IGNORE, MySQL stores a negative parameter in an unsigned column as the maximum, but its literal as 0. */
     private Outcome executeOnReference(String sql, boolean prepared) {
+        if (prepared && hasSelectListParameters(sql) && bindsStrings(sql)) {
+            return executeWithParameters(mysql, sql, SELECT_LIST_STRING);
+        }
         return prepared && sql.startsWith("INSERT IGNORE")
                 ? ParameterizedStatement.extractLiterals(sql, literal -> literal.matches("-\\d+"))
                         .executeOn(mysql)
                 : executeStatement(mysql, sql, prepared);
     }
 
-    private Outcome callReference(String sql, Supplier<Outcome> call) {
+    private <T> T callReference(String sql, Supplier<T> call) {
         try {
             return call.get();
         } catch (AssertionError driverError) {

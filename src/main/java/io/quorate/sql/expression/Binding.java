@@ -36,6 +36,7 @@ public final class Binding {
     private final EvaluationContext context;
     private final boolean usesVersion2Types;
     private final boolean isAccepted;
+    private final ParameterBindings parameters;
     private final List<TypeGuard> guards = new ArrayList<>();
     private final List<Consumer<EvaluationContext>> literalChecks = new ArrayList<>();
 
@@ -53,6 +54,7 @@ public final class Binding {
         this.context = context;
         this.isAccepted = isAccepted;
         this.usesVersion2Types = usesVersion2Types;
+        this.parameters = new ParameterBindings(this, context);
     }
 
     /** Returns whether functions have the result types of group version 2, in which that of YEAR is signed. */
@@ -67,6 +69,14 @@ public final class Binding {
 
     public Collation getConnectionCollation() {
         return context.getConnectionCollation();
+    }
+
+    public ParameterBindings getParameters() {
+        return parameters;
+    }
+
+    void addGuard(TypeGuard guard) {
+        guards.add(guard);
     }
 
     public List<TypeGuard> getGuards() {
@@ -133,7 +143,7 @@ public final class Binding {
         return sharedConditions.isEmpty() ? null : sharedConditions.get(node);
     }
 
-    public Expression bindInput(Coercibility stringCoercibility, Function<EvaluationContext, @Nullable Object> source) {
+    Expression bindInput(Coercibility stringCoercibility, Function<EvaluationContext, @Nullable Object> source) {
         return bindInput(
                 stringCoercibility,
                 stringCoercibility == Coercibility.SYSCONST ? Collation.UTF8MB3_GENERAL_CI : bindParameterCollation(),

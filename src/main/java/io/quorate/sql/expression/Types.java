@@ -53,6 +53,11 @@ public final class Types {
                 limitedScale);
     }
 
+    public static int countDigitGroups(BigDecimal value) {
+        return Math.ceilDiv(Math.max(0, value.precision() - value.scale()), DIGIT_GROUP_SIZE)
+                + Math.ceilDiv(Math.max(0, value.scale()), DIGIT_GROUP_SIZE);
+    }
+
     public static int getIntegerDigits(ColumnType type) {
         return type.getPrecision() - type.scale();
     }

@@ -112,7 +112,7 @@ public final class Arithmetic {
     private static BigDecimal addDecimals(BigDecimal left, BigDecimal right) {
         BigDecimal sum = left.add(right);
         if (sum.scale() > Types.DIGIT_GROUP_SIZE
-                && countDigitGroups(left.abs().add(right.abs())) > Types.MAX_DIGIT_GROUP_COUNT) {
+                && Types.countDigitGroups(left.abs().add(right.abs())) > Types.MAX_DIGIT_GROUP_COUNT) {
             throw SqlException.unsupported(
                     "a sum of decimals with " + left.precision() + " and " + right.precision() + " digits");
         }
@@ -122,16 +122,11 @@ public final class Arithmetic {
     /** MySQL discards digits of the factors if their digit groups exceed its buffer. */
     private static BigDecimal multiplyDecimals(BigDecimal left, BigDecimal right) {
         BigDecimal product = left.multiply(right);
-        if (product.scale() > 0 && countDigitGroups(left) + countDigitGroups(right) > Types.MAX_DIGIT_GROUP_COUNT) {
+        if (product.scale() > 0 && Types.countDigitGroups(left) + Types.countDigitGroups(right) > Types.MAX_DIGIT_GROUP_COUNT) {
             throw SqlException.unsupported(
                     "a product of decimals with " + left.precision() + " and " + right.precision() + " digits");
         }
         return product;
-    }
-
-    private static int countDigitGroups(BigDecimal value) {
-        return Math.ceilDiv(Math.max(0, value.precision() - value.scale()), Types.DIGIT_GROUP_SIZE)
-                + Math.ceilDiv(Math.max(0, value.scale()), Types.DIGIT_GROUP_SIZE);
     }
 
     /** Whether MySQL keeps the digits of a product beyond {@code MAX_SCALE} depends on the next operation. */
@@ -234,7 +229,7 @@ public final class Arithmetic {
 
     /** MySQL discards the fractional digits of a quotient that exceed its buffer. */
     private static BigDecimal fitDigitGroups(BigDecimal quotient) {
-        int excessGroupCount = countDigitGroups(quotient) - Types.MAX_DIGIT_GROUP_COUNT;
+        int excessGroupCount = Types.countDigitGroups(quotient) - Types.MAX_DIGIT_GROUP_COUNT;
         return excessGroupCount <= 0
                 ? quotient
                 : quotient.setScale(quotient.scale() - excessGroupCount * Types.DIGIT_GROUP_SIZE, RoundingMode.DOWN);

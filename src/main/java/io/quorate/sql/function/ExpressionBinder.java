@@ -1,5 +1,6 @@
 package io.quorate.sql.function;
 
+import io.quorate.sql.expression.ParameterType;
 import io.quorate.schema.Collation;
 import io.quorate.schema.ColumnType;
 import io.quorate.schema.ErrorCode;
@@ -61,7 +62,9 @@ public final class ExpressionBinder {
 
     /** Binds a node for {@link Expression#isTrue}; an absent condition is true. */
     public Expression bindCondition(@Nullable Node node) {
-        return Conversions.toNumber(bindNode(node == null ? Node.Literal.of(Conversions.TRUE) : node));
+        Node condition = node == null ? Node.Literal.of(Conversions.TRUE) : node;
+        ParameterDerivation.deriveTypes(condition, ParameterType.SIGNED, binding);
+        return Conversions.toNumber(bindNode(condition));
     }
 
     public List<Expression> bindAll(List<Node> nodes) {
@@ -70,6 +73,11 @@ public final class ExpressionBinder {
             expressions.add(bindNode(node));
         }
         return expressions;
+    }
+
+    /** Unlike {@link #bindAll}, this derives the types of placeholders from {@code call}. */
+    public List<Expression> bindArguments(Node.Call call) {
+        return ParameterDerivation.bindArguments(call, this);
     }
 
     public Expression bindNode(Node node) {
@@ -90,15 +98,11 @@ public final class ExpressionBinder {
                         false,
                         Coercibility.HEXADECIMAL,
                         (_, _) -> value);
-            case Node.Parameter(int index) ->
-                binding.bindInput(Coercibility.COERCIBLE, context -> context.getParameter(index));
+            case Node.Parameter(int index) -> binding.getParameters().bindParameter(index);
             case Node.SystemVariable variable -> binding.bindSystemVariable(variable);
             case Node.UserVariable(String name) ->
                 widenDecimalVariable(binding.bindUserVariable(name, assignedVariables.contains(name)));
-            case Node.Cast cast ->
-                Casts.bindCast(
-                        bindNode(cast.operand()),
-                        cast.usesConnectionCollation() ? applyConnectionCollation(cast.type()) : cast.type());
+            case Node.Cast cast -> bindCast(cast);
             case Node.Collate collate -> Casts.bindCollate(bindNode(collate.operand()), collate.collation());
             case Node.Call call -> bindCall(call);
             case Node.Default _, Node.AllColumns _ ->
@@ -106,6 +110,15 @@ public final class ExpressionBinder {
             case Node.ColumnName _, Node.Aggregate _, Node.ScalarSubquery _, Node.Exists _, Node.InSubquery _ ->
                 resolver.resolveNode(node, this);
         };
+    }
+
+    private Expression bindCast(Node.Cast cast) {
+        if (cast.type().kind().isNumeric()) {
+            ParameterDerivation.deriveTypes(cast.operand(), ParameterType.of(cast.type()), binding);
+        }
+        return Casts.bindCast(
+                bindNode(cast.operand()),
+                cast.usesConnectionCollation() ? applyConnectionCollation(cast.type()) : cast.type());
     }
 
     /** A decimal user variable has the widest type, but is itself shown with the scale of its value. */
@@ -145,7 +158,7 @@ public final class ExpressionBinder {
                 bindAssignment(
                         ((Node.UserVariable) call.arguments().getFirst()).name(),
                         call.arguments().getLast());
-            default -> FunctionRegistry.bindCall(new FunctionCall(call, bindAll(call.arguments()), binding));
+            default -> FunctionRegistry.bindCall(new FunctionCall(call, bindArguments(call), binding));
         };
     }
 

@@ -1,5 +1,7 @@
 package io.quorate.sql.plan;
 
+import io.quorate.sql.function.ParameterDerivation;
+import io.quorate.sql.expression.ParameterType;
 import io.quorate.schema.Collation;
 import io.quorate.schema.ColumnType;
 import io.quorate.schema.SqlException;
@@ -54,6 +56,12 @@ record AggregateFunction(ColumnType type, Function<ExecutionContext, Accumulator
     }
 
     static AggregateFunction bindCall(Node.Aggregate call, ExpressionBinder binder, Collation connectionCollation) {
+        ParameterType parameterType = switch (call.name()) {
+            case "SUM", "AVG" -> ParameterType.DOUBLE;
+            case "BIT_AND", "BIT_OR", "BIT_XOR" -> ParameterType.BIT_STRING;
+            default -> ParameterType.STRING;
+        };
+        call.arguments().forEach(node -> ParameterDerivation.deriveTypes(node, parameterType, binder.getBinding()));
         List<Expression> arguments =
                 binder.bindAll(call.arguments().isEmpty() ? List.of(Node.Literal.of(1L)) : call.arguments());
         Expression argument = arguments.getFirst();

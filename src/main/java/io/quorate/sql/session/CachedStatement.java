@@ -41,6 +41,7 @@ final class CachedStatement {
             @Nullable String database,
             Collation collation,
             boolean onlyFullGroupBy,
+            boolean isPrepared,
             List<Binding.TypeGuard> guards,
             List<Consumer<EvaluationContext>> literalChecks) {
         Plan getCheckedPlan(Execution execution) {
@@ -59,6 +60,7 @@ final class CachedStatement {
 
         boolean isValid(Catalog catalog, Execution execution) {
             if (schemaVersion != catalog.getSchemaVersion()
+                    || isPrepared != execution.isPreparedStatement()
                     || !Objects.equals(database, execution.getDatabase())
                     || collation != execution.getSessionAccess().getConnectionCollation()
                     || onlyFullGroupBy != execution.hasSqlMode(SqlMode.ONLY_FULL_GROUP_BY)) {
@@ -124,6 +126,7 @@ final class CachedStatement {
                 planning.database(),
                 planning.binding().getConnectionCollation(),
                 planning.onlyFullGroupBy(),
+                execution.isPreparedStatement(),
                 planning.binding().getGuards(),
                 planning.binding().getLiteralChecks());
         execution.session.services.statements.addPlan(this, added);

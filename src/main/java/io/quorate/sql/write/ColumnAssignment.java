@@ -1,5 +1,6 @@
 package io.quorate.sql.write;
 
+import io.quorate.sql.function.ParameterDerivation;
 import io.quorate.schema.CharacterSet;
 import io.quorate.schema.Column;
 import io.quorate.schema.ColumnDefault;
@@ -99,6 +100,7 @@ record ColumnAssignment(int position, @Nullable Evaluator source) {
     }
 
     static ColumnAssignment bindValue(Scope targets, int position, Node value, ExpressionBinder binder) {
+        ParameterDerivation.deriveFromColumn(value, targets.getColumn(position).type(), binder.getBinding());
         Evaluator source = switch (value) {
             case Node.Default _ -> null;
             case Node.Parameter(int index)

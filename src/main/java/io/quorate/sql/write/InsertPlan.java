@@ -2,6 +2,7 @@ package io.quorate.sql.write;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.quorate.sql.function.ParameterDerivation;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import io.quorate.sql.UpdateResult;
@@ -81,6 +82,7 @@ public record InsertPlan(
 
     private static QueryPlan planQuery(
             Statement.Select query, PlanningContext planning, TableLayout table, Scope targets, int[] positions) {
+        deriveParameterTypes(query, planning, targets, positions);
         QueryPlan plan = QueryPlanner.planInsertSource(query, planning);
         checkValueCount(plan.outputs().size(), positions.length, 0);
         boolean mayUseTemporaryTable = query.distinct()
@@ -96,6 +98,19 @@ public record InsertPlan(
                         mayUseTemporaryTable))
                 .toList();
         return new QueryPlan(plan.columns(), plan.rows().projectRows(values), values, plan.access());
+    }
+
+    /** The items before the first {@code *} align with the first {@code positions}, and those after the last with the last. */
+    private static void deriveParameterTypes(
+            Statement.Select query, PlanningContext planning, Scope targets, int[] positions) {
+        int itemCount = query.items().size();
+        int offset = 0;
+        for (int index = 0; index < itemCount && itemCount <= positions.length; index++) {
+            Node item = query.items().get(index).expression();
+            offset = item instanceof Node.AllColumns ? positions.length - itemCount : offset;
+            ParameterDerivation.deriveFromColumn(
+                    item, targets.getColumn(positions[index + offset]).type(), planning.binding());
+        }
     }
 
     private static List<ColumnAssignment> bindOnDuplicate(
