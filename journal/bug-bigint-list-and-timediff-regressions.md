@@ -13,4 +13,6 @@
 A model that tested DDL then found that MySQL also rounds for a user variable in any comparison and for a parameter of `NULLIF`, and that its index does not round an unsigned column for
 `NOT BETWEEN NULL AND 1.8e19`. `BigintRounding` follows these rules too. For such a bound beyond the signed range, MySQL's table scan returns even the rows below it; Quorate compares exactly.
 
+These rules [no longer apply](bug-indexed-between-omits-rows.md) to a condition of `WHERE` that an index could answer.
+
 **Tests.** `BigintComparisonTest` and `RareStatementTest.readsOperandsOfTimeDifferenceAsMysql`.

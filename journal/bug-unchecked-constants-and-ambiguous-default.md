@@ -10,6 +10,7 @@
 | `HIGH_PRIORITY` in a derived table, found among 40 differential seeds from 1,500,000 | Error 1234 | Succeeds | The parser accepts the option in every `SELECT`. |
 | A prepared `n = @d`, executed after `@d` changed from 5 to 1.5e18 | Keeps the integer type, and compares exactly | Rounds, as 6b45cd6 does | A variable has its current type. Before 8cc933f, which corrects statements that are not prepared, this case agreed by chance. |
 
-A tester also saw, without a test: above 2^53, `n = @text` is exact where MySQL rounds, and an indexed `BETWEEN 2e0 AND @integer` omits the row at its upper bound.
+A tester also saw, without a test: above 2^53, `n = @text` is exact where MySQL rounds. An indexed `BETWEEN 2e0 AND @integer` omitted the row at its upper bound, which is [fixed](bug-indexed-between-omits-rows.md).
+Since that fix, the last row of the table shows only outside of a condition that an index could answer.
 
 **Test.** `OpenSqlDifferenceTest` has an expected failure for each row of the table.

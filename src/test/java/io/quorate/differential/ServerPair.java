@@ -252,7 +252,8 @@ final class ServerPair {
     }
 
     private static Outcome executeWithParameters(Connection connection, String sql, Pattern literals) {
-        return ParameterizedStatement.extractLiterals(sql, literals.asMatchPredicate().negate())
+        return ParameterizedStatement.extractLiterals(
+                        sql, literals.asMatchPredicate().negate())
                 .executeOn(connection);
     }
 

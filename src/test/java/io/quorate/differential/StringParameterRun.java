@@ -36,16 +36,31 @@ final class StringParameterRun {
             IFNULL(dt, ~d) >= ~d; #t = ~t; #t < ~t; COALESCE(~t, tm); GREATEST(tm, ~t)""");
 
     private static final List<String> NUMERIC_COLUMNS = List.of("i", "u", "b", "ub", "d", "w", "f");
-    private static final List<String> SMALL_NUMBERS =
-            List.of("0", "1", "2", "3", "9", "10", "-1", "-3", "1.5", "2.50", "0.10", "1.15", "-0.5", "1e1", " 7", "+4", "007");
+    private static final List<String> SMALL_NUMBERS = List.of(
+            "0", "1", "2", "3", "9", "10", "-1", "-3", "1.5", "2.50", "0.10", "1.15", "-0.5", "1e1", " 7", "+4", "007");
     private static final List<String> OTHER_NUMBERS = List.of(
-            "0.20", "10.10", "2010", "1500000000000000001", "9007199254740993", "9223372036854775807",
-            "18446744073709551615", "-9223372036854775808", "99999999999999999999999", "1234.123456789012345678",
-            "1e100", "1.5e-3");
+            "0.20",
+            "10.10",
+            "2010",
+            "1500000000000000001",
+            "9007199254740993",
+            "9223372036854775807",
+            "18446744073709551615",
+            "-9223372036854775808",
+            "99999999999999999999999",
+            "1234.123456789012345678",
+            "1e100",
+            "1.5e-3");
     private static final List<String> INVALID_NUMBERS = List.of("", "x", "7x", "1.5x", "-2 apples");
     private static final List<String> DATES = List.of(
-            "2020-01-02", "2020-1-2", "20200102", "2020-01-02 00:00:00", "2020-01-02 03:04:05", "2020-01-02 3:4:5.5",
-            "20200102030405", "2021-12-31");
+            "2020-01-02",
+            "2020-1-2",
+            "20200102",
+            "2020-01-02 00:00:00",
+            "2020-01-02 03:04:05",
+            "2020-01-02 3:4:5.5",
+            "20200102030405",
+            "2021-12-31");
     private static final List<String> TIMES = List.of("03:04:05", "3:4:5", "10:00", "-01:00:00", "100:00:00.25");
 
     private final ServerPair servers;
@@ -68,15 +83,15 @@ final class StringParameterRun {
                   (1, 10, 10, 1500000000000000001, 1500000000000000001, 10.10, 1234.123456789012345678, 1.5, '10203', '9',
                     2010, 10, '9', '2020-01-02', '2020-01-02 03:04:05', '03:04:05'),
                   (2, -3, 0, 9007199254740992, 2, 0.30, 0.1, -0.5, '9', '1', 0, 1, '"1"', '2021-12-31', '2020-01-02', '10:00'),
-                  (3, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL)""")
-                .forEach(sql -> servers.compareStatement(sql, false, ""));
+                  (3, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL)""").forEach(sql -> servers.compareStatement(sql, false, ""));
     }
 
     void compareServers() {
         for (int index = 0; index < STATEMENT_COUNT; index++) {
             values.clear();
             String text = expandForm(generateStatement(), 2, true);
-            // Beside another parameter, an invalid number is a string in MySQL whenever it prepares the statement again.
+            // Beside another parameter, an invalid number is a string in MySQL whenever it prepares the statement
+            // again.
             // Whether a write fails for it depends on the operands that a server skips.
             if (values.size() == 1 && text.matches("SELECT (?!.*(dt|ts|tm|INTERVAL)).*") && random.nextInt(3) == 0) {
                 values.set(0, selectElement(INVALID_NUMBERS));
@@ -94,28 +109,33 @@ final class StringParameterRun {
             case 4 -> "INSERT INTO t (id, " + column + ") SELECT 4, #n FROM t WHERE id = 1";
             case 5 -> "INSERT INTO t (id) VALUES (1) ON DUPLICATE KEY UPDATE " + column + " = #n";
             case 6 ->
-                selectElement(List.of("SELECT COUNT(*) AS v FROM t WHERE ", "DELETE FROM t WHERE ")) + operand
-                        + " " + selectElement(splitForms("= ?; <= ?; > ?; IN (?, ?); BETWEEN ? AND ?; - ? >= ?"));
-            case 7 ->
-                selectElement(splitForms("""
+                selectElement(List.of("SELECT COUNT(*) AS v FROM t WHERE ", "DELETE FROM t WHERE ")) + operand + " "
+                        + selectElement(splitForms("= ?; <= ?; > ?; IN (?, ?); BETWEEN ? AND ?; - ? >= ?"));
+            case 7 -> selectElement(splitForms("""
                         SELECT SUM(#n) AS v FROM t; SELECT AVG(#n) AS v FROM t; SELECT MAX(d) * ? AS v FROM t;
                         SELECT MIN(i + ?) AS v FROM t; SELECT BIT_OR(u + $n) AS v FROM t; SELECT SUM(?) AS v FROM t;
                         SELECT id AS v FROM t GROUP BY id HAVING SUM(w) - ? >= ? ORDER BY id;
                         SELECT id AS v FROM t ORDER BY GREATEST(i, ?), id DESC"""));
-            default -> "SELECT " + (random.nextBoolean() ? "#n" : selectElement(OUTER_FORMS)) + " AS v FROM t ORDER BY id";
+            default ->
+                "SELECT " + (random.nextBoolean() ? "#n" : selectElement(OUTER_FORMS)) + " AS v FROM t ORDER BY id";
         };
     }
 
     private String expandForm(String form, int depth, boolean requiresCall) {
-        return HOLE.matcher(form).replaceAll(hole -> Matcher.quoteReplacement(switch (hole.group()) {
-            case "#n" -> generateNumber(depth, requiresCall);
-            case "$n" -> addParameter(SMALL_NUMBERS);
-            case "#d" -> random.nextBoolean() ? addParameter(DATES) : selectElement(List.of("dt", "ts", "DATE(ts)"));
-            case "#t" -> selectElement(List.of("tm", "TIME(ts)"));
-            case "~d" -> addParameter(DATES);
-            case "~t" -> addParameter(TIMES);
-            default -> addNumericParameter();
-        }));
+        return HOLE.matcher(form)
+                .replaceAll(hole -> Matcher.quoteReplacement(
+                        switch (hole.group()) {
+                            case "#n" -> generateNumber(depth, requiresCall);
+                            case "$n" -> addParameter(SMALL_NUMBERS);
+                            case "#d" ->
+                                random.nextBoolean()
+                                        ? addParameter(DATES)
+                                        : selectElement(List.of("dt", "ts", "DATE(ts)"));
+                            case "#t" -> selectElement(List.of("tm", "TIME(ts)"));
+                            case "~d" -> addParameter(DATES);
+                            case "~t" -> addParameter(TIMES);
+                            default -> addNumericParameter();
+                        }));
     }
 
     private String generateNumber(int depth, boolean requiresCall) {

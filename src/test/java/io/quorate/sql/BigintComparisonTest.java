@@ -2,10 +2,12 @@ package io.quorate.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The expected replies are those of MySQL 8.4. */
 class BigintComparisonTest extends EngineTestBase {
@@ -53,21 +55,20 @@ class BigintComparisonTest extends EngineTestBase {
                     n IN (1.5e18, 2.5e0); 3
                     n IN (1.5e18, 1e19); 3
                     n IN (1.5e18, '2'); 1
-                    k IN (1.5e18, 2); 1
                     n BETWEEN 2e0 AND 1.5e18; 1
                     n BETWEEN 2 AND 1.5e18; 3
                     n BETWEEN 2.5e0 AND 1.5e18; 3
                     (n BETWEEN NULL AND 1.5e18) IS NULL; 3
                     """)
     void roundsColumnUnlessAllConstantsAreConverted(String condition, String expectedSum) {
-        assertThat(first.execute("SELECT SUM(id) FROM large WHERE " + condition))
+        assertThat(first.execute("SELECT SUM(IF(" + condition + ", id, 0)) FROM large"))
                 .isEqualTo(expectedSum);
     }
 
     @ParameterizedTest
-    @CsvSource({"'n IN (?, ?)', 3", "'k IN (?, ?)', 1", "n BETWEEN ? AND ?, 3"})
-    void roundsUnindexedColumnForListOfParameters(String condition, String expectedSum) {
-        assertThat(first.execute(first.prepare("SELECT SUM(id) FROM large WHERE " + condition), 2.0, 1.5e18))
+    @CsvSource({"'n IN (?, ?)', 3", "n BETWEEN ? AND ?, 3"})
+    void roundsColumnForListOfParameters(String condition, String expectedSum) {
+        assertThat(first.execute(first.prepare("SELECT SUM(IF(" + condition + ", id, 0)) FROM large"), 2.0, 1.5e18))
                 .isEqualTo(expectedSum);
     }
 
@@ -79,14 +80,41 @@ class BigintComparisonTest extends EngineTestBase {
             n IN (@d, 1.5e18, 3e0); 3
             n BETWEEN 2e0 AND @d; 3
             NULLIF(n, @d) IS NULL; 3
-            k = @d; 1
-            k IN (@d); 1
             """)
-    void roundsUnindexedColumnForUserVariable(String condition, String expectedSum) {
+    void roundsColumnForUserVariable(String condition, String expectedSum) {
         first.executeAll("SET @d = 1.5e18");
 
-        assertThat(first.execute("SELECT SUM(id) FROM large WHERE " + condition))
+        assertThat(first.execute("SELECT SUM(IF(" + condition + ", id, 0)) FROM large"))
                 .isEqualTo(expectedSum);
+    }
+
+    /** This is MySQL's answer with an index. Without one, it rounds the column as in a select list. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "%s IN (1.5e18, 2)",
+                "%s IN (1.5e18, NULL)",
+                "%s IN (1.5e18, 2.5e0)",
+                "%s BETWEEN 2 AND 1.5e18",
+                "%s = @d",
+                "@d >= %s",
+                "%s IN (@d)",
+                "%s BETWEEN 2e0 AND @d"
+            })
+    void roundsNoColumnInConditionThatIndexCouldAnswer(String condition) {
+        first.executeAll("SET @d = 1.5e18");
+
+        for (String column : List.of("n", "k")) {
+            String query = "SELECT SUM(id) FROM large WHERE " + condition.formatted(column);
+            assertThat(first.execute(query)).as(query).isEqualTo("1");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"n IN (?, ?)", "k IN (?, ?)", "n BETWEEN ? AND ?", "k BETWEEN ? AND ?"})
+    void roundsNoColumnForParametersThatIndexCouldAnswer(String condition) {
+        assertThat(first.execute(first.prepare("SELECT SUM(id) FROM large WHERE " + condition), 2.0, 1.5e18))
+                .isEqualTo("1");
     }
 
     @Test

@@ -46,7 +46,7 @@ class OpenSqlDifferenceTest extends EngineTestBase {
                 "CREATE TABLE u (n BIGINT)",
                 "INSERT INTO u VALUES (1500000000000000000), (1500000000000000001)",
                 "SET @d = 5");
-        var statement = first.prepare("SELECT COUNT(*) FROM u WHERE n = @d");
+        var statement = first.prepare("SELECT SUM(n = @d) FROM u");
         first.executeAll("SET @d = 1.5e18");
 
         assertDifferentReply(first.execute(statement), "1");

@@ -252,7 +252,7 @@ class StoredYearUpgradeTest extends EngineTestBase {
 
         first.executeAll(
                 "SET quorate_expression_v2 = DEFAULT",
-"DROP TABLE u",
+                "DROP TABLE u",
                 create.replaceFirst("\\)( STORED)?\\)$", " /*!999999 QUORATE_EXPRESSION_V2 */$0"),
                 insert);
         assertThat(first.execute("SELECT g FROM u")).isEqualTo(expected);

@@ -32,7 +32,8 @@ class StringParameterTest extends EngineTestBase {
             DATETIME;       20200102030405;      c = GREATEST(c, ?);                    2020-1-10;  2020-01-10 00:00:00
             """)
     void storesValueOfDerivedType(String type, String value, String clause, String parameters, String expectedValue) {
-        first.executeAll("CREATE TABLE p (id INT PRIMARY KEY, c " + type + ")", "INSERT INTO p VALUES (1, " + value + ")");
+        first.executeAll(
+                "CREATE TABLE p (id INT PRIMARY KEY, c " + type + ")", "INSERT INTO p VALUES (1, " + value + ")");
 
         first.execute(
                 first.prepare("UPDATE p SET " + clause),
@@ -76,7 +77,8 @@ class StringParameterTest extends EngineTestBase {
 
     @Test
     void keepsDigitsBesideNullOperand() {
-        first.executeAll("CREATE TABLE p (id INT PRIMARY KEY, b BIGINT)", "INSERT INTO p VALUES (1, 1500000000000000001)");
+        first.executeAll(
+                "CREATE TABLE p (id INT PRIMARY KEY, b BIGINT)", "INSERT INTO p VALUES (1, 1500000000000000001)");
 
         assertThat(first.execute(first.prepare("UPDATE p SET b = COALESCE(b + ?, b)"), (Object) null))
                 .isEqualTo("ok 0");
@@ -109,7 +111,9 @@ class StringParameterTest extends EngineTestBase {
     }
 
     @ParameterizedTest
-    @CsvSource(delimiter = ';', value = {"n & ~?; 4", "n / ?; 1.5x", "IF(id, ?, 0.5); 7x", "COALESCE(?, NOW()); x"})
+    @CsvSource(
+            delimiter = ';',
+            value = {"n & ~?; 4", "n / ?; 1.5x", "IF(id, ?, 0.5); 7x", "COALESCE(?, NOW()); x"})
     void refusesResultThatCannotBeMatched(String expression, String parameter) {
         assertThat(first.execute(first.prepare("SELECT " + expression + " FROM t"), Text.of(parameter)))
                 .isEqualTo("error 1235");

@@ -57,9 +57,11 @@ public final class AccessPlanner {
         this.table = table;
         this.request = request;
         ConstantCondition.shareSideEffects(request.where(), binder);
-        filter = binder.bindCondition(request.where());
+        Node predicate =
+                request.where() == null ? null : WideColumnComparisons.rewritePredicate(request.where(), binder);
+        filter = binder.bindCondition(predicate);
         constantCondition = ConstantCondition.deriveCondition(request.where(), binder);
-        alternatives = new ConditionAnalyzer(binder, table.getDefinition()).listAlternatives(request.where());
+        alternatives = new ConditionAnalyzer(binder, table.getDefinition()).listAlternatives(predicate);
     }
 
     /** {@code binder} resolves the columns of {@code table} to their positions. */

@@ -3,7 +3,6 @@ package io.quorate.sql.access;
 import io.quorate.schema.TableDefinition;
 import io.quorate.schema.TypeKind;
 import io.quorate.sql.expression.Comparison;
-import io.quorate.sql.expression.Conversions;
 import io.quorate.sql.expression.Expression;
 import io.quorate.sql.function.ExpressionBinder;
 import io.quorate.sql.syntax.Node;
@@ -11,6 +10,7 @@ import io.quorate.sql.syntax.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.DoubleUnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -56,7 +56,7 @@ final class ConditionAnalyzer {
                         .toList();
                 yield union.contains(List.<KeyCondition>of()) ? UNRESTRICTED : union;
             }
-            default -> List.of(listConditions(call));
+            default -> analyzeComparison(call);
         };
     }
 
@@ -74,40 +74,31 @@ final class ConditionAnalyzer {
                 .toList();
     }
 
-    private List<KeyCondition> listConditions(Node.Call call) {
+    private List<List<KeyCondition>> analyzeComparison(Node.Call call) {
         List<Node> operands = call.arguments();
         KeyCondition.Operator operator = OPERATORS.get(call.name());
         if (operator != null) {
             return operands.getFirst() instanceof Node.ColumnName
-                    ? createCondition(call.name(), operator, operands)
-                    : createCondition(call.name(), operator.swapOperands(), operands.reversed());
+                    ? createConditions(call.name(), operator, operands)
+                    : createConditions(call.name(), operator.swapOperands(), operands.reversed());
         }
         return switch (call.name()) {
-            case "IN" -> createCondition(call.name(), KeyCondition.Operator.EQUAL, operands);
+            case "IN" -> createConditions(call.name(), KeyCondition.Operator.EQUAL, operands);
             case "ISNULL" ->
-                createCondition(
+                createConditions(
                         call.name(),
                         KeyCondition.Operator.NULL_SAFE_EQUAL,
                         List.of(operands.getFirst(), Node.Literal.NULL));
             case "NOT" ->
                 operands.getFirst() instanceof Node.Call test && test.name().equals("ISNULL")
-                        ? createCondition(call.name(), KeyCondition.Operator.NOT_NULL, test.arguments())
-                        : List.of();
+                        ? createConditions(call.name(), KeyCondition.Operator.NOT_NULL, test.arguments())
+                        : UNRESTRICTED;
             case "LIKE" ->
-                operands.size() == 2 ? createCondition(call.name(), KeyCondition.Operator.LIKE, operands) : List.of();
-            case "BETWEEN" ->
-                createCondition(call.name(), KeyCondition.Operator.GREATER_OR_EQUAL, operands).stream()
-                        .flatMap(bounds -> Stream.of(
-                                new KeyCondition(
-                                        bounds.position(),
-                                        KeyCondition.Operator.GREATER_OR_EQUAL,
-                                        bounds.values().subList(0, 1)),
-                                new KeyCondition(
-                                        bounds.position(),
-                                        KeyCondition.Operator.LESS_OR_EQUAL,
-                                        bounds.values().subList(1, 2))))
-                        .toList();
-            default -> List.of();
+                operands.size() == 2
+                        ? createConditions(call.name(), KeyCondition.Operator.LIKE, operands)
+                        : UNRESTRICTED;
+            case "BETWEEN" -> createConditions(call.name(), KeyCondition.Operator.GREATER_OR_EQUAL, operands);
+            default -> UNRESTRICTED;
         };
     }
 
@@ -127,33 +118,77 @@ final class ConditionAnalyzer {
                         .anyMatch(argument -> argument instanceof Node.Literal || argument instanceof Node.Parameter);
     }
 
-    /** Returns one condition on the first operand, or none if no index can answer it. */
-    private List<KeyCondition> createCondition(
+    /** Returns the alternatives for a comparison of the first operand, which restrict nothing if no index can answer it. */
+    private List<List<KeyCondition>> createConditions(
             String operation, KeyCondition.Operator operator, List<Node> operandNodes) {
         if (!(operandNodes.getFirst() instanceof Node.ColumnName name)) {
-            return List.of();
+            return UNRESTRICTED;
         }
         List<Expression> operands = binder.bindAll(operandNodes);
         Expression column = operands.getFirst();
         if (column.getKind() == TypeKind.JSON
                 || (operator == KeyCondition.Operator.LIKE && !column.getKind().isString())
                 || (column.getKind().isEnumOrSet() && !operator.isEquality())) {
-            return List.of();
+            return UNRESTRICTED;
         }
         List<Expression> values = new ArrayList<>();
+        boolean roundsColumn = false;
         for (int index = 1; index < operands.size(); index++) {
             Expression value = operands.get(index);
             Comparison comparison = Comparison.of(operator.isEquality() ? List.of(column, value) : operands, operation);
             boolean hasOneValue = value.constant() || assignsLiteralInsertId(operandNodes.get(index));
             if (!hasOneValue || !comparison.matchesIndexOrder(column.type())) {
-                return List.of();
+                return UNRESTRICTED;
             }
-            // As in MySQL, a key has all digits of a string even if the predicate compares doubles.
-            boolean isExactKey = comparison.domain() == Comparison.Domain.DOUBLE
-                    && column.getKind().isExactNumeric()
-                    && value.getKind().isString();
-            values.add(isExactKey ? Conversions.toDecimal(value) : comparison.convertOperand(value));
+            roundsColumn |=
+                    comparison.domain() == Comparison.Domain.DOUBLE && WideColumnComparisons.isWide(column.type());
+            values.add(comparison.convertOperand(value));
         }
-        return List.of(new KeyCondition(table.findColumnPosition(name.name()), operator, values));
+        int position = table.findColumnPosition(name.name());
+        if (operation.equals("BETWEEN")) {
+            return List.of(createRange(position, values.getFirst(), values.getLast(), roundsColumn));
+        }
+        return roundsColumn
+                ? createRoundedConditions(position, operator, values)
+                : List.of(List.of(new KeyCondition(position, operator, values)));
+    }
+
+    /** Covers every value of the column whose double satisfies {@code operator} for one of {@code values}. */
+    private static List<List<KeyCondition>> createRoundedConditions(
+            int position, KeyCondition.Operator operator, List<Expression> values) {
+        Expression first = values.getFirst();
+        return switch (operator) {
+            case EQUAL ->
+                values.stream()
+                        .map(value -> createRange(position, value, value, true))
+                        .toList();
+            case NULL_SAFE_EQUAL ->
+                List.of(
+                        createRange(position, first, first, true),
+                        List.of(new KeyCondition(position, operator, values)));
+            case GREATER_OR_EQUAL -> List.of(List.of(createBound(position, operator, first, Math::nextDown)));
+            case LESS_OR_EQUAL -> List.of(List.of(createBound(position, operator, first, Math::nextUp)));
+            default -> List.of(List.of(new KeyCondition(position, operator, values)));
+        };
+    }
+
+    private static List<KeyCondition> createRange(
+            int position, Expression lower, Expression upper, boolean roundsColumn) {
+        return List.of(
+                createBound(
+                        position, KeyCondition.Operator.GREATER_OR_EQUAL, lower, roundsColumn ? Math::nextDown : null),
+                createBound(position, KeyCondition.Operator.LESS_OR_EQUAL, upper, roundsColumn ? Math::nextUp : null));
+    }
+
+    /** {@code widening} moves a DOUBLE {@code bound} to the adjacent double outside the range. */
+    private static KeyCondition createBound(
+            int position, KeyCondition.Operator operator, Expression bound, @Nullable DoubleUnaryOperator widening) {
+        Expression value = widening == null || bound.getKind() != TypeKind.DOUBLE
+                ? bound
+                : bound.mapValue(
+                        bound.type(),
+                        (number, _) -> Math.clamp(
+                                widening.applyAsDouble((Double) number), -Double.MAX_VALUE, Double.MAX_VALUE));
+        return new KeyCondition(position, operator, List.of(value));
     }
 }

@@ -2,7 +2,6 @@ package io.quorate.sql.ddl;
 
 import static java.util.Objects.requireNonNull;
 
-import io.quorate.sql.parse.ExpressionDeclaration;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.RowNumberColumn;
 import io.quorate.schema.SqlException;
@@ -13,6 +12,7 @@ import io.quorate.sql.InternalDatabase;
 import io.quorate.sql.SchemaLock;
 import io.quorate.sql.StatementContext;
 import io.quorate.sql.UpdateResult;
+import io.quorate.sql.parse.ExpressionDeclaration;
 import io.quorate.sql.parse.TokenCursor;
 import io.quorate.sql.runtime.Suspension;
 import io.quorate.store.Store;

@@ -95,7 +95,10 @@ public final class DdlParser {
     }
 
     private static DdlStatement parseStatement(
-            TokenCursor cursor, @Nullable String defaultDatabase, DeferredChecks checks, Consumer<SqlException> errorHandler) {
+            TokenCursor cursor,
+            @Nullable String defaultDatabase,
+            DeferredChecks checks,
+            Consumer<SqlException> errorHandler) {
         DdlStatement statement = new DdlParser(cursor, defaultDatabase, errorHandler, checks).readStatement();
         cursor.expectEnd();
         return statement;

@@ -1,12 +1,13 @@
 package io.quorate.sql.expression;
 
 import static java.util.Objects.requireNonNull;
-import java.util.List;
-import java.math.BigDecimal;
-import io.quorate.schema.value.NumericText;
+
 import io.quorate.schema.SqlException;
+import io.quorate.schema.value.NumericText;
 import io.quorate.schema.value.ValueFormat;
+import java.math.BigDecimal;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -135,7 +136,9 @@ public final class ParameterBindings {
                     String text = Conversions.decodeString(requireNonNull(string.evaluate(row, execution)));
                     return prefix.evaluate(row, execution) instanceof Long integer
                                     && (integer >= 0 || type == ParameterType.SIGNED)
-                                    && (derivation.invalidText == InvalidText.READ_PREFIX || NumericText.parse(text).value().compareTo(BigDecimal.valueOf(integer)) == 0)
+                                    && (derivation.invalidText == InvalidText.READ_PREFIX
+                                            || NumericText.parse(text).value().compareTo(BigDecimal.valueOf(integer))
+                                                    == 0)
                             ? integer
                             : refusal.evaluate(row, execution);
                 })

@@ -122,7 +122,8 @@ public final class Arithmetic {
     /** MySQL discards digits of the factors if their digit groups exceed its buffer. */
     private static BigDecimal multiplyDecimals(BigDecimal left, BigDecimal right) {
         BigDecimal product = left.multiply(right);
-        if (product.scale() > 0 && Types.countDigitGroups(left) + Types.countDigitGroups(right) > Types.MAX_DIGIT_GROUP_COUNT) {
+        if (product.scale() > 0
+                && Types.countDigitGroups(left) + Types.countDigitGroups(right) > Types.MAX_DIGIT_GROUP_COUNT) {
             throw SqlException.unsupported(
                     "a product of decimals with " + left.precision() + " and " + right.precision() + " digits");
         }

@@ -1,6 +1,5 @@
 package io.quorate.sql.function;
 
-import io.quorate.sql.expression.ParameterType;
 import io.quorate.schema.Collation;
 import io.quorate.schema.ColumnType;
 import io.quorate.schema.ErrorCode;
@@ -14,6 +13,7 @@ import io.quorate.sql.expression.Coercibility;
 import io.quorate.sql.expression.Conversions;
 import io.quorate.sql.expression.Evaluator;
 import io.quorate.sql.expression.Expression;
+import io.quorate.sql.expression.ParameterType;
 import io.quorate.sql.expression.Types;
 import io.quorate.sql.syntax.Node;
 import java.math.BigDecimal;

@@ -20,6 +20,7 @@ final class FunctionRegistry {
 
     private FunctionRegistry() {
         Predicates.registerAll(this);
+        ExactOperands.registerAll(this);
         Arithmetic.registerAll(this);
         ConditionalFunctions.registerAll(this);
         NumericFunctions.registerAll(this);

@@ -1,11 +1,11 @@
 package io.quorate.sql.function;
 
-import io.quorate.sql.expression.ParameterBindings.InvalidText;
 import io.quorate.schema.ColumnType;
 import io.quorate.sql.expression.Binding;
 import io.quorate.sql.expression.Expression;
 import io.quorate.sql.expression.ParameterBindings;
 import io.quorate.sql.expression.ParameterBindings.Derivation;
+import io.quorate.sql.expression.ParameterBindings.InvalidText;
 import io.quorate.sql.expression.ParameterType;
 import io.quorate.sql.parse.ReservedWords;
 import io.quorate.sql.syntax.Node;
@@ -94,7 +94,8 @@ public final class ParameterDerivation {
                 Role role = getRole(call, index);
                 propagateType(node, createDerivation(call, node, role, typedSiblings.get(role)), parameters);
                 Expression argument = binder.bindNode(node);
-                arguments[index] = node instanceof Node.Parameter parameter && (isArithmetic(call) || call.name().equals("NULLIF"))
+                arguments[index] = node instanceof Node.Parameter parameter
+                                && (isArithmetic(call) || call.name().equals("NULLIF"))
                         ? parameters.assignTypeToNull(parameter.index(), argument)
                         : argument;
             }
@@ -157,7 +158,8 @@ public final class ParameterDerivation {
             parameters.addDerivation(index, derivation);
         } else if (untypedNode instanceof Node.Call call) {
             for (int index = 0; index < call.arguments().size(); index++) {
-                if (getRole(call, index) == Role.RESULT && isUntyped(call.arguments().get(index))) {
+                if (getRole(call, index) == Role.RESULT
+                        && isUntyped(call.arguments().get(index))) {
                     propagateType(call.arguments().get(index), derivation, parameters);
                 }
             }

@@ -1,7 +1,5 @@
 package io.quorate.sql.plan;
 
-import io.quorate.sql.function.ParameterDerivation;
-import io.quorate.sql.expression.ParameterType;
 import io.quorate.schema.Collation;
 import io.quorate.schema.ColumnType;
 import io.quorate.schema.SqlException;
@@ -11,11 +9,13 @@ import io.quorate.schema.value.Numbers;
 import io.quorate.sql.expression.CollationRules;
 import io.quorate.sql.expression.Conversions;
 import io.quorate.sql.expression.Expression;
+import io.quorate.sql.expression.ParameterType;
 import io.quorate.sql.expression.ResultLimits;
 import io.quorate.sql.expression.SortKeys;
 import io.quorate.sql.expression.Types;
 import io.quorate.sql.function.Arithmetic;
 import io.quorate.sql.function.ExpressionBinder;
+import io.quorate.sql.function.ParameterDerivation;
 import io.quorate.sql.runtime.MemoryAccount;
 import io.quorate.sql.syntax.Node;
 import java.math.BigDecimal;

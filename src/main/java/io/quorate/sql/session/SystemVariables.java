@@ -2,7 +2,6 @@ package io.quorate.sql.session;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.quorate.sql.parse.ExpressionDeclaration;
 import io.quorate.platform.Resources;
 import io.quorate.schema.CharacterSet;
 import io.quorate.schema.Collation;
@@ -16,6 +15,7 @@ import io.quorate.sql.SqlMode;
 import io.quorate.sql.expression.Conversions;
 import io.quorate.sql.function.Arithmetic;
 import io.quorate.sql.function.TemporalFunctions;
+import io.quorate.sql.parse.ExpressionDeclaration;
 import io.quorate.sql.syntax.Node;
 import java.math.BigInteger;
 import java.time.ZoneOffset;

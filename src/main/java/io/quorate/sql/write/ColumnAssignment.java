@@ -1,6 +1,5 @@
 package io.quorate.sql.write;
 
-import io.quorate.sql.function.ParameterDerivation;
 import io.quorate.schema.CharacterSet;
 import io.quorate.schema.Column;
 import io.quorate.schema.ColumnDefault;
@@ -16,6 +15,7 @@ import io.quorate.sql.expression.AssignmentConversion;
 import io.quorate.sql.expression.ClientText;
 import io.quorate.sql.expression.Evaluator;
 import io.quorate.sql.function.ExpressionBinder;
+import io.quorate.sql.function.ParameterDerivation;
 import io.quorate.sql.plan.Scope;
 import io.quorate.sql.syntax.Node;
 import io.quorate.sql.syntax.Statement;

@@ -2,13 +2,13 @@ package io.quorate.sql.write;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.quorate.sql.function.ParameterDerivation;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
 import io.quorate.sql.UpdateResult;
 import io.quorate.sql.expression.AssignmentConversion;
 import io.quorate.sql.expression.Expression;
 import io.quorate.sql.function.ExpressionBinder;
+import io.quorate.sql.function.ParameterDerivation;
 import io.quorate.sql.plan.ExecutionContext;
 import io.quorate.sql.plan.PlanningContext;
 import io.quorate.sql.plan.QueryPlan;
