@@ -15,6 +15,11 @@ So does any later plan in which the column can store the former counter, if the 
 **Cost.** One metadata record, which expires with its migration. A revert that lowers the counter ends open write transactions, as `AUTO_INCREMENT=N` does.
 
 **Limits.** The counter stays if inserts have taken it beyond the restored range, or if it was set before group version 3, which left no record. No lower value is then known to be unused.
-A widening does not raise the counter if the new type cannot store the former one, or if the revert is no longer among the 1,000 retained migrations. It can then reach ids that were deleted before the revert.
+
+**Second fix.** The first one derived everything from migration records and knew only the last counter. A widening repeated deleted ids if its type could not store that counter, or after 1,000 migrations.
+From group version 4, `UsedIds` is one record for each table. One highest counter for each column is not enough: after the ids 2000 to 2499 and a jump to 40000, `SMALLINT` must continue at 2500.
+It therefore has one for each bit length of a range's start. If the used ids reach the end of the new type, the widening is refused; raising the counter would have failed every insert.
+The records of version 3 are replayed for a table that has none yet, and still expire until its counter is next set. The record of a dropped table is deleted when another is written.
 
 **Tests.** `MigrationValuesIT.restoresCounterInRevertWithoutRepeatingAnId`, of which six cases fail without the fix, `raisesCounterAgainInRevertOfRevert` and `raisesCounterAgainInWideningAfterRevert`.
+`UsedIdsTest` and `repeatsNoIdOfAnEarlierRangeInATypeThatCannotStoreTheFormerCounter` cover the second fix.

@@ -13,7 +13,7 @@ Seen once:
 - After error 1213, a table read before `ROLLBACK TO SAVEPOINT` let the later statements commit alone, as after a deadlock in MySQL.
 - At a load average of 84, two damaged nodes took 64 and 77 s to become healthy.
 - `node replace` timed out under continuous migrations, and succeeded when repeated.
-- After `revert p --groups g1` and `revert p-revert`, `revert p` reverted only g2, which left two layouts.
+- After `revert p --groups g1` and `revert p-revert`, `revert p` reverted only g2, which left two layouts. [Fixed](bug-revert-skips-reapplied-group.md).
 - `status --problems` called four running processes unreachable on a loaded machine.
 
 Not tried:
