@@ -51,7 +51,6 @@ import io.quorate.replication.budget.TransferPacer;
 import io.quorate.sql.CommitService;
 import io.quorate.sql.DdlService;
 import io.quorate.sql.SqlEngine;
-import io.quorate.store.GroupVersion;
 import io.quorate.store.KeyspaceMover;
 import io.quorate.store.PreparedSnapshot;
 import io.quorate.store.Store;
@@ -133,8 +132,7 @@ public final class Node implements AutoCloseable {
                 NettyTransport.createEventLoopGroup("replication", 1).next(),
                 tls,
                 config.group(),
-                config.peerAddress(),
-                () -> storage.getStore().getGroupVersion().isAtLeast(GroupVersion.V3));
+                config.peerAddress());
         applyLoop = new ApplyLoop(store, pacer, this::haltOnFailure);
         TransferContext transfers =
                 new TransferContext(store, storage.getLogFiles()::getGroupId, network, transferPacer);

@@ -14,6 +14,14 @@ public interface ReplicationListener {
      */
     void onRoleChanged(RoleState state, String cause);
 
+    /**
+     * Returns a payload that the applied state needs before this node may serve as the primary, or null. The node logs it,
+     * and asks again once it is applied.
+     */
+    default byte @Nullable [] findRequiredPayload() {
+        return null;
+    }
+
     /** Reads with a ticket up to {@code ticket} are linearizable once {@code readIndex} is applied. */
     void onReadsConfirmed(long ticket, long readIndex);
 

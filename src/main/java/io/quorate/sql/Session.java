@@ -98,9 +98,9 @@ public interface Session extends AutoCloseable {
 
     /**
      * Serializes what any statement can change: ROW_COUNT(), FOUND_ROWS(), the warnings, the characteristics of the next
-     * transaction and whether tables are locked. Returns null while the group may have a node that cannot import it.
+     * transaction and whether tables are locked.
      */
-    byte @Nullable [] exportStatementState();
+    byte[] exportStatementState();
 
     /** Restores a result of {@link #exportStatementState}; fails if the session held table locks. */
     void importStatementState(byte[] state);

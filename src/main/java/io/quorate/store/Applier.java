@@ -189,7 +189,6 @@ public final class Applier {
             }
             Generation.writeGroupVersion(version, batch);
             groupVersion = version;
-            IndexPartitioning.enableIfAllowed(store.getGeneration().database(), version);
             store.getMaintenance().scheduleSpareCreation(store.getGeneration());
         }
         return ApplyResult.APPLIED;

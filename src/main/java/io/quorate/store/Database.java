@@ -70,7 +70,6 @@ final class Database extends ReferenceCounted {
         RocksOptions options = new RocksOptions(storeOptions, cache, tableFileCount);
         try {
             List<KeyspaceName> names = listKeyspaceNames(directory, tableFileCount);
-            IndexPartitioning.restoreOptions(directory, options);
             options.limitCompactionBytes(directory.toFile().getTotalSpace());
             List<ColumnFamilyDescriptor> descriptors = new ArrayList<>();
             descriptors.add(new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, options.getKeyspaceOptions(0)));

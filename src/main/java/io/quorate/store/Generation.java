@@ -18,9 +18,7 @@ record Generation(Database database, Tables tables, SessionResults sessions, His
     private static final String FORMAT_KEY = "format-version";
 
     static Generation open(Path directory, StoreOptions options, Cache cache) {
-        Generation generation = load(Database.open(directory, options, cache, false));
-        IndexPartitioning.enableIfAllowed(generation.database, readGroupVersion(generation.database));
-        return generation;
+        return load(Database.open(directory, options, cache, false));
     }
 
     /** Takes over {@code database}. */

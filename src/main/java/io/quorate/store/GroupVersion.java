@@ -48,11 +48,6 @@ public enum GroupVersion {
         return number;
     }
 
-    /** Release 0.1.0 cannot migrate a table whose files, received in a snapshot, have partitioned index blocks. */
-    public boolean allowsPartitionedIndexes() {
-        return isAtLeast(V2);
-    }
-
     /** Returns the version of a generated column or CHECK constraint that is defined at this group version. */
     public ConversionVersion getExpressionVersion() {
         return isAtLeast(V3) ? ConversionVersion.V3 : ConversionVersion.V2;

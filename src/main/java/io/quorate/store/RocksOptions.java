@@ -132,20 +132,14 @@ final class RocksOptions implements AutoCloseable {
                 .setChecksumType(ChecksumType.kXXH3)
                 .setBlockCache(cache)
                 .setFilterPolicy(bloomFilter)
+                // A cache miss reads 4 KiB of a file's index or filter instead of all of it (journal/memory-budget.md).
+                .setIndexType(IndexType.kTwoLevelIndexSearch)
+                .setPartitionFilters(true)
+                .setPinTopLevelIndexAndFilter(true)
                 .setCacheIndexAndFilterBlocks(true)
                 .setCacheIndexAndFilterBlocksWithHighPriority(true)
                 .setPinL0FilterAndIndexBlocksInCache(true)
                 .setDataBlockIndexType(DataBlockIndexType.kDataBlockBinaryAndHash);
-    }
-
-    /** For keyspaces that are opened later: a cache miss reads 4 KiB of a file's index or filter instead of all of it. */
-    void enablePartitionedIndexes() {
-        BlockBasedTableConfig config = createTableConfig()
-                .setIndexType(IndexType.kTwoLevelIndexSearch)
-                .setPartitionFilters(true)
-                .setPinTopLevelIndexAndFilter(true);
-        keyspaceOptions.setTableFormatConfig(config);
-        filteredKeyspaceOptions.setTableFormatConfig(config);
     }
 
     DBOptions getDatabaseOptions() {

@@ -53,7 +53,7 @@ public final class Store implements AutoCloseable {
                 ? generation.tables().createVersion(version.appliedIndex)
                 : generation.tables().createEmptyVersion(staged.getCutOver());
         applier = new Applier(this, version.appliedIndex);
-        // An empty store does not know the group version yet, on which the options of a keyspace depend.
+        // A snapshot may replace an empty store, which otherwise creates them when its group version is raised.
         if (version.appliedIndex > 0) {
             maintenance.scheduleSpareCreation(generation);
         }

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.quorate.schema.value.Text;
-import io.quorate.store.GroupVersion;
 import io.quorate.store.payload.SessionResult;
 import io.quorate.store.payload.WriteEntryBuilder;
 import io.quorate.testing.ClusterFixture;
@@ -55,7 +54,6 @@ class SessionTest extends EngineTestBase {
 
     @Test
     void renewsRecordOfNamedLockBeforeItsEviction() {
-        log.submit(1, GroupVersion.V2.encodeEntry(), _ -> {});
         first.executeAll("DO GET_LOCK('held', 0)");
         long sessionCount = 30_000;
         long expectedIndex = engine.getStore().getAppliedIndex() + sessionCount + 1;
@@ -70,7 +68,6 @@ class SessionTest extends EngineTestBase {
 
     @Test
     void restoresNamedLockOnlyOnceItsEvictedRecordIsRenewed() {
-        log.submit(1, GroupVersion.V2.encodeEntry(), _ -> {});
         first.executeAll("DO GET_LOCK('held', 0)");
         second.executeAll("DO GET_LOCK('lost', 0)");
         byte[] heldState = first.callSession(Session::exportState);
@@ -169,7 +166,10 @@ class SessionTest extends EngineTestBase {
     void recordsResultUnderCommitTag() {
         first.updateSession(session -> session.setCommitTag(new CommitTag(77, 2)));
         first.executeAll("INSERT INTO t (n) VALUES (1), (2)", "BEGIN", "DELETE FROM t");
-        assertThat(engine.findSessionResult(77)).isEqualTo(new SessionResult(77, 2, 2, 3, 3L, null));
+        SessionResult result = engine.findSessionResult(77);
+        assertThat(result).isEqualTo(new SessionResult(77, 2, 2, 3, 3L, result.details()));
+        assertThat(second.callSession(session -> session.recoverResult(result)).info())
+                .isEqualTo("Records: 2  Duplicates: 0  Warnings: 0");
         first.updateSession(session -> session.setCommitTag(new CommitTag(77, 4)));
         first.executeAll("BEGIN");
         assertThat(engine.findSessionResult(77)).isEqualTo(new SessionResult(77, 3, 0, 0));

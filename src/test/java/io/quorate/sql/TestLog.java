@@ -162,7 +162,7 @@ public final class TestLog implements CommitService {
 
     @Override
     public synchronized void submit(long epoch, byte[] payload, Callback callback) {
-        if (draining || epoch != writableEpoch) {
+        if (!majorityReachable || draining || epoch != writableEpoch) {
             callback.complete(createWriteRefusal());
             return;
         }

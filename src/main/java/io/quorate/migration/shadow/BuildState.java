@@ -48,6 +48,11 @@ record BuildState(long attemptId, Frontier captured, List<PartState> parts) {
         return "shadow/" + plan.migrationId();
     }
 
+    /** Returns whether release 0.1.0 has written {@code encoded}. Its builds start again. */
+    static boolean hasObsoleteFormat(byte[] encoded) {
+        return new ByteReader(encoded).readByte() < FORMAT_VERSION;
+    }
+
     static BuildState decode(byte[] encoded) {
         ByteReader reader = new ByteReader(encoded);
         reader.checkFormatVersion("shadow table state", FORMAT_VERSION);

@@ -7,7 +7,6 @@ import io.quorate.schema.TableDefinition;
 import io.quorate.store.Applier;
 import io.quorate.store.Batch;
 import io.quorate.store.CaptureHook;
-import io.quorate.store.GroupVersion;
 import io.quorate.store.Keyspace;
 import io.quorate.store.PendingCheck;
 import io.quorate.store.ReadView;
@@ -72,9 +71,6 @@ final class Capture implements CaptureHook {
     private volatile int conflictCount;
     private volatile @Nullable RuntimeException failure;
     private long changeCount;
-
-    /** True while changes are deferred below group version 3, where an earlier release could resume the build without them. */
-    private boolean isStateWithheld;
 
     /** False while the ingested files can be ahead of the applied index. */
     private boolean isCurrent;
@@ -291,10 +287,6 @@ final class Capture implements CaptureHook {
     }
 
     private void deferChange(DeferredChange change, Batch batch) {
-        if (!isStateWithheld && !applier.getGroupVersion().isAtLeast(GroupVersion.V3)) {
-            isStateWithheld = true;
-            deleteState(environment.plan(), batch);
-        }
         drainBudget.countAddedChange(!hasDeferredChanges());
         deferredChanges.addValue(change.encode(), batch);
         deferralListener.accept(this);
@@ -318,11 +310,6 @@ final class Capture implements CaptureHook {
                 } while (hasDeferredChanges() && drainBudget.canContinueStep(batch.getSizeBytes()));
             }
             drainBudget.finishStep();
-            if (isStateWithheld && !hasDeferredChanges()) {
-                isStateWithheld = false;
-                writeState(state, batch);
-                digests.markModified();
-            }
         });
         if (!hasDeferredChanges()) {
             drainBudget.startPause();
@@ -347,7 +334,7 @@ final class Capture implements CaptureHook {
     public void finishBatch(Batch batch) {
         overwriteDetector.finishBatch();
         runStep(batch, verifier::checkWrites);
-        if (failure != null || isStateWithheld) {
+        if (failure != null) {
             return;
         }
         // The digests come from the same row images as the recorded changes, so only the store's count shows a missed

@@ -181,11 +181,6 @@ final class DigestComparison {
                 && openTasks.stream().noneMatch(open -> open.task().partNumber() == partNumber);
     }
 
-    /** Makes the next {@link #writeChanges} store the digests even if they are unchanged. */
-    void markModified() {
-        isModified = true;
-    }
-
     /** The state must be in the batch that holds the applied index, because replaying a change would count it twice. */
     void writeChanges(Batch batch) {
         if (!isModified) {

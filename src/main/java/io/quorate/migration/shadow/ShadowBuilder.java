@@ -97,7 +97,7 @@ public final class ShadowBuilder implements AutoCloseable {
                 .daemon()
                 .factory());
         byte[] storedState = environment.store().readLocalMetadata(BuildState.getMetadataKey(environment.plan()));
-        if (hasStateOfEarlierRelease()) {
+        if (hasStateOfEarlierRelease() || (storedState != null && BuildState.hasObsoleteFormat(storedState))) {
             LOG.info(
                     "migration {}: restarting the build of an earlier release",
                     environment.plan().migrationId());
@@ -418,28 +418,12 @@ public final class ShadowBuilder implements AutoCloseable {
     }
 
     private void resumeAttempt(byte[] storedState) {
-        Version1State version1 = Version1State.tryDecode(storedState);
         Batch batch = environment.store().getApplier().getBatch();
-        if (version1 != null && !version1.isComplete()) {
-            LOG.info(
-                    "migration {}: restarting the unfinished build of release 0.1.0",
-                    environment.plan().migrationId());
-            invalidateAttempt(batch);
-            return;
-        }
-        BuildState state =
-                version1 == null ? BuildState.decode(storedState) : version1.convertState(environment.layout());
+        BuildState state = BuildState.decode(storedState);
         Capture capture = openAttempt(state).capture();
         isStateDurable = true;
-        try {
-            if (version1 != null) {
-                try (TaskManifest manifest = openManifestWithRetries(state)) {
-                    version1.convertManifest(manifest);
-                }
-            }
-            try (TaskManifest manifest = openManifestWithRetries(state)) {
-                restoreTasks(manifest, capture, task -> task.apply(batch));
-            }
+        try (TaskManifest manifest = openManifestWithRetries(state)) {
+            restoreTasks(manifest, capture, task -> task.apply(batch));
         } catch (IOException | UncheckedIOException e) {
             // Without the manifest, log replay cannot tell which changes to record.
             LOG.error("cannot resume the build in {}", directory, e);

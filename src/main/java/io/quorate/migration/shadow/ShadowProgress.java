@@ -40,8 +40,6 @@ public record ShadowProgress(
     public enum Phase {
         BACKFILL,
         MERGE,
-        /** Only nodes of release 0.1.0 report this phase. */
-        CATCH_UP,
         VERIFY,
         /** The build waits for the conflict set to become empty. */
         BLOCKED,

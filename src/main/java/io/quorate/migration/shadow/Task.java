@@ -26,9 +26,9 @@ record Task(int number, Kind kind, int partNumber, Frontier from, Frontier to) {
         READ_BACK,
         /** Discards all digests, because the files were copied to another node. */
         RESET_VERIFICATION,
-        /** Declares all parts complete, because release 0.1.0 has built them. */
+        /** Declares all parts complete. Only 0.2.0 and 6b45cd6 record it, for a build that they took over from 0.1.0. */
         IMPORT_PARTS,
-        /** Declares all parts verified, because release 0.1.0 has verified them. */
+        /** Likewise declares all parts verified. */
         IMPORT_VERIFICATION
     }
 

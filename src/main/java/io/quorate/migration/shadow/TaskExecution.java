@@ -90,11 +90,8 @@ final class TaskExecution {
 
     /** Writes the task's table files. */
     void writeFiles(EntrySource source) throws IOException {
-        try (TableFileWriter writer = new TableFileWriter(
-                resolvePath(""),
-                context.limits().maxFileBytes(),
-                context.environment().store().getGroupVersion(),
-                meter::createFile)) {
+        try (TableFileWriter writer =
+                new TableFileWriter(resolvePath(""), context.limits().maxFileBytes(), meter::createFile)) {
             source.writeEntries(writer);
             fileNames = writer.finish();
             firstWrittenKey = new Frontier(writer.getFirstKey());

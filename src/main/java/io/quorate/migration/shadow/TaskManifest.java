@@ -109,10 +109,6 @@ final class TaskManifest implements StepRunner, Closeable {
         return tasks;
     }
 
-    byte @Nullable [] findResult(String taskName) {
-        return results.get(taskName);
-    }
-
     List<ByteReader> listResults(String namePrefix) {
         return results.entrySet().stream()
                 .filter(task -> task.getKey().startsWith(namePrefix))

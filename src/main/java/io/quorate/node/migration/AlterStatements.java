@@ -16,8 +16,6 @@ import io.quorate.sql.CommitTag;
 import io.quorate.sql.DdlService;
 import io.quorate.sql.StatementContext;
 import io.quorate.sql.runtime.ExecutionControl;
-import io.quorate.store.GroupVersion;
-import io.quorate.store.Store;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +29,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the ALTER TABLE statements of SQL sessions as migrations. Thread-safe. */
 final class AlterStatements {
-    private final Store store;
     private final Supplier<Migrations> migrations;
     private final EntryCommitter committer;
     private final MigrationSubmitter submitter;
@@ -40,12 +37,10 @@ final class AlterStatements {
     private final Map<String, CompletableFuture<@Nullable Void>> unappliedEntries = new ConcurrentHashMap<>();
 
     AlterStatements(
-            Store store,
             Supplier<Migrations> migrations,
             EntryCommitter committer,
             MigrationSubmitter submitter,
             MigrationWaiters waiters) {
-        this.store = store;
         this.migrations = migrations;
         this.committer = committer;
         this.submitter = submitter;
@@ -152,8 +147,6 @@ final class AlterStatements {
             if (context.getCommitTag() == null) {
                 return ExecutionControl.COMPLETED;
             }
-            store.getGroupVersion()
-                    .requireAtLeast(GroupVersion.V2, "Attaching to migration " + id + " through a router");
             return committer.commitPayload(epoch, new MigrationEntry.Attach(id, statementId).encode());
         }
 

@@ -18,7 +18,6 @@ import io.quorate.sql.CommitService;
 import io.quorate.sql.DdlService;
 import io.quorate.sql.SqlEngine;
 import io.quorate.store.ApplyExecutor;
-import io.quorate.store.GroupVersion;
 import io.quorate.store.Store;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -95,7 +94,7 @@ public final class MigrationService implements AutoCloseable {
                 builds,
                 engine,
                 scheduler::requestStep));
-        RolloutFences fences = new RolloutFences(local.store(), storedMigrations, committer, group.replica());
+        RolloutFences fences = new RolloutFences(storedMigrations, committer, group.replica());
         MigrationDescriber describer =
                 new MigrationDescriber(group.name(), migrations, reports, drivers, planner, fences);
         endpoints = new MigrationEndpoints(
@@ -109,7 +108,7 @@ public final class MigrationService implements AutoCloseable {
                 () -> group.commitService().getWritableEpoch() != CommitService.NO_EPOCH);
         dryRunner = new DryRunner(group.name(), local, planner, builds.getSpeed(), scheduler::requestStep);
         ddlService = new ReplicatedDdlService(
-                committer, new AlterStatements(local.store(), migrations, committer, submitter, waiters), describer);
+                committer, new AlterStatements(migrations, committer, submitter, waiters), describer);
     }
 
     public LocalBuilds getBuilds() {
@@ -164,9 +163,8 @@ public final class MigrationService implements AutoCloseable {
         long epoch = group.commitService().getUnrestrictedEpoch();
         Migrations migrations = storedMigrations.getMigrations();
         drivers.advanceMigrations(epoch, migrations);
-        if (local.store().getGroupVersion().isAtLeast(GroupVersion.V2)
-                && migrations.listUnfinished().stream()
-                        .anyMatch(migration -> migration.controls().maxRowsPerSecond() > 0)) {
+        if (migrations.listUnfinished().stream()
+                .anyMatch(migration -> migration.controls().maxRowsPerSecond() > 0)) {
             reports.followLeaders();
         }
         for (Migration changed = changes.poll(); changed != null; changed = changes.poll()) {

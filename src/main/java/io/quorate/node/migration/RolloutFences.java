@@ -6,23 +6,20 @@ import io.quorate.cluster.admin.migration.MigrationApi;
 import io.quorate.migration.MigrationEntry;
 import io.quorate.migration.StoredMigrations;
 import io.quorate.node.replica.Replica;
-import io.quorate.store.GroupVersion;
-import io.quorate.store.Store;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Rejects the requests that a coordinator has computed from an outdated read of its rollout. Thread-safe. */
-record RolloutFences(Store store, StoredMigrations migrations, EntryCommitter committer, Replica replica) {
-    /** Returns 0 if {@code id} belongs to no rollout, and null if the group version has no fences. */
-    @Nullable
-    Long findRevision(String id) {
-        return isSupported() ? migrations.readRolloutRevision(id) : null;
+record RolloutFences(StoredMigrations migrations, EntryCommitter committer, Replica replica) {
+    /** Returns 0 if {@code id} belongs to no rollout. */
+    long findRevision(String id) {
+        return migrations.readRolloutRevision(id);
     }
 
     /** Implements {@link MigrationApi#FENCE}. */
     MigrationApi.Fence raiseFence(long epoch, MigrationApi.Fence fence) {
-        if (isSupported() && migrations.readRolloutRevision(fence.id()) < fence.revision()) {
+        if (migrations.readRolloutRevision(fence.id()) < fence.revision()) {
             committer
                     .commitPayload(epoch, new MigrationEntry.Fence(fence.id(), fence.revision()).encode())
                     .join();
@@ -41,7 +38,7 @@ record RolloutFences(Store store, StoredMigrations migrations, EntryCommitter co
 
     /** Gives {@code request} the function that fences its entry. A {@code revision} of 0 means no rollout. */
     <T> T runFenced(String id, long revision, Function<UnaryOperator<MigrationEntry>, T> request) {
-        if (revision == 0 || !isSupported()) {
+        if (revision == 0) {
             return request.apply(UnaryOperator.identity());
         }
         try {
@@ -54,9 +51,5 @@ record RolloutFences(Store store, StoredMigrations migrations, EntryCommitter co
                             .formatted(id, revision, current))
                     : e;
         }
-    }
-
-    private boolean isSupported() {
-        return store.getGroupVersion().isAtLeast(GroupVersion.V3);
     }
 }

@@ -57,7 +57,7 @@ final class PeerConnection extends ByteToMessageDecoder {
         /** The peer is authenticated and belongs to the group. */
         default void onEstablished(PeerConnection connection) {}
 
-        /** The peer listens on {@code address}. Its other frames follow; a peer of an earlier release announces nothing. */
+        /** The peer listens on {@code address}. Its other frames follow. */
         default void onAddressAnnounced(PeerConnection connection, String address) {}
 
         /** {@code body} is valid only during the call. */
@@ -127,7 +127,7 @@ final class PeerConnection extends ByteToMessageDecoder {
         flushFrames();
     }
 
-    /** Uses the body of a ping, which earlier releases ignore. */
+    /** Uses the body of a ping. */
     void announceAddress(Address address) {
         sendFrame(PING_FRAME, address.toString().getBytes(UTF_8));
     }

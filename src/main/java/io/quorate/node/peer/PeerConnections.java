@@ -3,7 +3,6 @@ package io.quorate.node.peer;
 import io.quorate.cluster.Address;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,16 +17,19 @@ final class PeerConnections {
         /** Null for an accepted connection. */
         private final @Nullable Address dialedAddress;
 
-        /** The address on which the process says that it listens. Null until it has, and for an earlier release. */
+        /** The address on which the process says that it listens. Until it has, the connection is not used. */
         private @Nullable String announcedAddress;
 
         Entry(PeerConnection connection, @Nullable Address dialedAddress) {
             this.connection = connection;
             this.dialedAddress = dialedAddress;
         }
+
+        boolean isAnnounced() {
+            return announcedAddress != null;
+        }
     }
 
-    private final BooleanSupplier requiresAnnouncement;
     private final List<Entry> entries = new ArrayList<>();
 
     /** Null while the name is not in this node's membership. */
@@ -35,10 +37,6 @@ final class PeerConnections {
 
     /** What the process at {@code memberAddress} announces. Its cluster file may spell the address differently. */
     private @Nullable String memberAnnouncement;
-
-    PeerConnections(BooleanSupplier requiresAnnouncement) {
-        this.requiresAnnouncement = requiresAnnouncement;
-    }
 
     @Nullable
     Address getMemberAddress() {
@@ -80,22 +78,23 @@ final class PeerConnections {
 
     /** Returns false if this node's membership gives the name to another process, or may do so. */
     boolean isMember(Entry entry) {
+        if (entry.announcedAddress == null) {
+            return false;
+        }
         if (memberAddress == null) {
             return true;
         }
         if (entry.dialedAddress != null) {
             return entry.dialedAddress.equals(memberAddress);
         }
-        return entry.announcedAddress == null
-                ? !requiresAnnouncement.getAsBoolean()
-                : entry.announcedAddress.equals(memberAnnouncement);
+        return entry.announcedAddress.equals(memberAnnouncement);
     }
 
     /** Returns the newest connection of the member, or of another process if {@code ofMember} is false. */
     @Nullable
     PeerConnection findNewest(boolean ofMember) {
         for (int index = entries.size() - 1; index >= 0; index--) {
-            if (isMember(entries.get(index)) == ofMember) {
+            if (entries.get(index).isAnnounced() && isMember(entries.get(index)) == ofMember) {
                 return entries.get(index).connection;
             }
         }

@@ -24,7 +24,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -45,21 +44,13 @@ public final class PeerNetwork {
     private final TlsContexts tls;
     private final String group;
     private final Address ownAddress;
-    private final BooleanSupplier requiresAddressAnnouncement;
     private final Map<String, Supplier<PeerConnection.Listener>> services = new ConcurrentHashMap<>();
     private final Map<NodeId, Address> addresses = new ConcurrentHashMap<>();
     private volatile Set<NodeId> blockedPeers = Set.of();
     private volatile int minBlockedMessageBytes;
 
-    /** {@code requiresAddressAnnouncement} returns whether every member runs a release that announces its address. */
-    public PeerNetwork(
-            EventLoop eventLoop,
-            TlsContexts tls,
-            String group,
-            Address ownAddress,
-            BooleanSupplier requiresAddressAnnouncement) {
+    public PeerNetwork(EventLoop eventLoop, TlsContexts tls, String group, Address ownAddress) {
         this.ownAddress = ownAddress;
-        this.requiresAddressAnnouncement = requiresAddressAnnouncement;
         this.eventLoop = eventLoop;
         this.tls = tls;
         this.group = group;
@@ -106,10 +97,6 @@ public final class PeerNetwork {
 
     Address getOwnAddress() {
         return ownAddress;
-    }
-
-    boolean requiresAddressAnnouncement() {
-        return requiresAddressAnnouncement.getAsBoolean();
     }
 
     EventLoop getRequestLoop() {

@@ -19,6 +19,8 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a connection to each peer and carries protocol and application messages over it. Either side connects when it
@@ -29,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  * and it is still followed if it is the primary.
  */
 public final class PeerTransport implements Transport {
-    private static final String SERVICE = "replication";
+    private static final Logger LOG = LoggerFactory.getLogger(PeerTransport.class);
+    static final String SERVICE = "replication";
     private static final String ALIAS_SUFFIX = " at another address";
     private static final int MAX_RECONNECT_DELAY_MILLIS = 250;
 
@@ -96,7 +99,6 @@ public final class PeerTransport implements Transport {
         return applicationMessenger;
     }
 
-    /** A node of release 0.1.0 closes the connection when it receives one of these messages. */
     public PeerMessenger getStorageMessenger() {
         return storageMessenger;
     }
@@ -142,6 +144,7 @@ public final class PeerTransport implements Transport {
     private final class ConnectionListener implements PeerConnection.Listener {
         private final @Nullable Address dialedAddress;
         private PeerConnections.@Nullable Entry entry;
+        private boolean isRefusalLogged;
 
         ConnectionListener(@Nullable Address dialedAddress) {
             this.dialedAddress = dialedAddress;
@@ -154,9 +157,6 @@ public final class PeerTransport implements Transport {
             Link link = getLink(connection.getPeer());
             link.connections.addEntry(entry);
             link.reconnectDelayMillis = 0;
-            if (isMember(connection)) {
-                listener.onPeerConnected(link.peer);
-            }
         }
 
         @Override
@@ -176,6 +176,10 @@ public final class PeerTransport implements Transport {
         @Override
         public void onFrame(PeerConnection connection, byte type, ByteBuf body) {
             NodeId peer = connection.getPeer();
+            if (entry == null || !entry.isAnnounced()) {
+                refuseEarlierRelease(peer);
+                return;
+            }
             if (network.isMessageBlocked(peer, body.readableBytes())) {
                 return;
             }
@@ -205,9 +209,22 @@ public final class PeerTransport implements Transport {
             }
         }
 
+        /**
+         * Every release has the same {@link Hello}, but only those from 0.2.0 on announce an address after it. The
+         * connection stays open, because the peer would reconnect without a delay.
+         */
+        private void refuseEarlierRelease(NodeId peer) {
+            if (!isRefusalLogged) {
+                isRefusalLogged = true;
+                LOG.error(
+                        "refusing node {}: it runs a release before 0.2.0, which cannot run beside this one; stop it and upgrade it",
+                        peer);
+            }
+        }
+
         @Override
         public void onTransferProgress(PeerConnection connection) {
-            if (!network.isBlocked(connection.getPeer())) {
+            if (entry != null && entry.isAnnounced() && !network.isBlocked(connection.getPeer())) {
                 listener.onTransferProgress(connection.getPeer());
             }
         }
@@ -225,7 +242,7 @@ public final class PeerTransport implements Transport {
     /** The established connections to one peer, and the state of reconnecting to it. */
     private final class Link {
         private final NodeId peer;
-        private final PeerConnections connections = new PeerConnections(network::requiresAddressAnnouncement);
+        private final PeerConnections connections = new PeerConnections();
         /** Whether an outgoing connection is scheduled, under way or open. */
         private boolean outgoing;
 

@@ -23,6 +23,9 @@ import org.slf4j.LoggerFactory;
 final class PromotionRecorder {
     private static final Logger LOG = LoggerFactory.getLogger(PromotionRecorder.class);
 
+    /** The first primary of a group logs the start of its epoch and the group version before it serves. */
+    private static final long CREATION_ENTRY_COUNT = 2;
+
     private final NodeConfig node;
     private final EventHistory history;
     private final LongSupplier recentStallMillis;
@@ -65,7 +68,7 @@ final class PromotionRecorder {
             recordPromotion(
                     state,
                     commitIndex,
-                    commitIndex == 1 ? "group created" : cause,
+                    commitIndex <= CREATION_ENTRY_COUNT ? "group created" : cause,
                     lastPrimaryEpoch == Long.MAX_VALUE ? null : getMillisSinceContact());
         } else if (state.role() == Role.REPLICA && newPrimary != null && state.epoch() > lastPrimaryEpoch) {
             // Keeps the promotion in the group's history while the promoted node is down.

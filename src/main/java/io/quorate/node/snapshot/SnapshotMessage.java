@@ -35,7 +35,7 @@ sealed interface SnapshotMessage {
     /** Lets the peer delete a file that the receiver holds durably. Answered with {@link PinnedFiles}. */
     record Acknowledge(long snapshotId, String fileName) implements SnapshotMessage {}
 
-    /** {@code acceptsAcknowledgements} is set only for a member, from group version 2 on. */
+    /** {@code acceptsAcknowledgements} is set only for a member. */
     record Manifest(long snapshotId, long appliedIndex, List<SnapshotFile> files, boolean acceptsAcknowledgements)
             implements SnapshotMessage {}
 

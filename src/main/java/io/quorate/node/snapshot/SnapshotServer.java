@@ -15,7 +15,6 @@ import io.quorate.platform.Directories;
 import io.quorate.replication.MalformedDataException;
 import io.quorate.replication.NodeId;
 import io.quorate.replication.budget.PartialTransfer;
-import io.quorate.store.GroupVersion;
 import io.quorate.store.Store;
 import io.quorate.store.StoreCheckpoint;
 import io.quorate.store.StoreException;
@@ -199,15 +198,14 @@ public final class SnapshotServer implements AutoCloseable {
             return new Unavailable(
                     "applied index=%d, required index=%d".formatted(store.getAppliedIndex(), request.minimumIndex()));
         }
-        // A node of release 0.1.0 would never delete the files of a build, and acknowledges no file.
-        return createSnapshot(peer, isMember && store.getGroupVersion().isAtLeast(GroupVersion.V2));
+        return createSnapshot(peer, isMember);
     }
 
-    private Manifest createSnapshot(NodeId peer, boolean isVersion2Member) throws IOException {
+    private Manifest createSnapshot(NodeId peer, boolean isMember) throws IOException {
         long snapshotId = ThreadLocalRandom.current().nextLong();
         Path incomplete = getIncompleteDirectory();
         try {
-            if (isVersion2Member) {
+            if (isMember) {
                 buildExporter.accept(incomplete);
             } else {
                 store.createCheckpoint(incomplete);
@@ -218,7 +216,7 @@ public final class SnapshotServer implements AutoCloseable {
                     Directories.listChildren(incomplete).stream()
                             .map(SnapshotFile::describeFile)
                             .toList(),
-                    isVersion2Member);
+                    isMember);
             Files.write(
                     incomplete.resolve(MANIFEST_NAME),
                     manifest.encode(),

@@ -389,7 +389,7 @@ final class RelaySession implements ResponseTarget {
             changedEntries.put(StateRecorder.SQL_STATE_KEY, session.exportState());
         }
         byte[] statementState = session.exportStatementState();
-        if (statementState != null && !Arrays.equals(statementState, exportedStatementState)) {
+        if (!Arrays.equals(statementState, exportedStatementState)) {
             exportedStatementState = statementState;
             changedEntries.put(StateRecorder.STATEMENT_STATE_KEY, statementState);
         }

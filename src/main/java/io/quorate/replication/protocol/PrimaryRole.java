@@ -26,6 +26,9 @@ final class PrimaryRole implements RoleHandler {
     private final StallTimer commitTimer;
     private final StallTimer applyTimer;
     private final long startIndex;
+    /** The role stays STARTING until this index is applied. */
+    private long readyIndex;
+
     private long appliedPartCount;
     private Role role = Role.STARTING;
     private String cause;
@@ -41,6 +44,7 @@ final class PrimaryRole implements RoleHandler {
         commitTimer = new StallTimer(node.nowMillis);
         applyTimer = new StallTimer(node.nowMillis);
         startIndex = log.append(EntryKind.EPOCH_START, new byte[0]);
+        readyIndex = startIndex;
         node.resetFenceTimeout();
     }
 
@@ -119,8 +123,8 @@ final class PrimaryRole implements RoleHandler {
         if (log.getCommitIndex() >= startIndex) {
             readConfirmer.poll();
             membershipChanger.poll();
-            if (role == Role.STARTING && switchover == null && node.appliedIndex >= startIndex) {
-                role = Role.PRIMARY;
+            if (role == Role.STARTING && switchover == null && node.appliedIndex >= readyIndex) {
+                continueStart();
             }
         }
         if (replicas.hasLostSufficientSet()) {
@@ -141,6 +145,15 @@ final class PrimaryRole implements RoleHandler {
             return ReplicaRole.waitForPrimary(node, switchover.target(), cause);
         }
         return this;
+    }
+
+    private void continueStart() {
+        byte[] payload = node.listener.findRequiredPayload();
+        if (payload == null) {
+            role = Role.PRIMARY;
+        } else {
+            readyIndex = log.append(EntryKind.DATA, payload);
+        }
     }
 
     private @Nullable String findFailure(long durableIndex) {

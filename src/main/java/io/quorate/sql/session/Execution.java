@@ -37,7 +37,6 @@ import io.quorate.sql.transaction.TableLayout;
 import io.quorate.sql.transaction.TableWrites;
 import io.quorate.sql.transaction.Transaction;
 import io.quorate.sql.transaction.WriteGate;
-import io.quorate.store.GroupVersion;
 import io.quorate.store.ImportTargets;
 import io.quorate.store.ReadView;
 import io.quorate.store.Store;
@@ -162,9 +161,7 @@ final class Execution implements ExecutionContext, StatementContext {
                         result.affectedRows(),
                         result.insertId(),
                         lastInsertId == session.getLastInsertId() ? null : lastInsertId,
-                        session.services.store.getGroupVersion().isAtLeast(GroupVersion.V2)
-                                ? new ResponseDetails(result.info(), diagnostics, clearsDatabase).encode()
-                                : null);
+                        new ResponseDetails(result.info(), diagnostics, clearsDatabase).encode());
     }
 
     /** Commits the open transaction before this statement, under the sequence number that precedes its own. */

@@ -2,7 +2,6 @@ package io.quorate.sql.session;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.quorate.sql.CommitService;
-import io.quorate.store.GroupVersion;
 import io.quorate.store.Store;
 import io.quorate.store.payload.SessionResult;
 import io.quorate.store.payload.WriteEntryBuilder;
@@ -18,33 +17,23 @@ import org.jspecify.annotations.Nullable;
  * is the id of the router's session, or 0 from a node that did not record that.
  */
 record LockGrantLog(Store store, CommitService commitService) {
-    /** Returns whether every primary from now on records its grants. */
-    boolean isEnabled() {
-        return store.getGroupVersion().isAtLeast(GroupVersion.V2);
-    }
-
-    /** Returns a future that completes once a majority has confirmed {@code epoch}, and any record is applied. */
+    /** Returns a future that completes once a majority has confirmed {@code epoch}, and the record is applied. */
     CompletableFuture<@Nullable Void> recordGrant(String name, SqlSession grantee, long epoch) {
         SessionResult grant =
                 new SessionResult(hashName(name), grantee.options.connectionId(), 0, grantee.routerSessionId);
-        return CommitService.adaptCallback(callback -> {
-            if (isEnabled()) {
-                commitService.submit(epoch, new WriteEntryBuilder().build(grant), callback);
-            } else {
-                commitService.confirmEpoch(epoch, callback);
-            }
-        });
+        return CommitService.adaptCallback(
+                callback -> commitService.submit(epoch, new WriteEntryBuilder().build(grant), callback));
     }
 
     boolean needsRenewal(String name) {
-        return isEnabled() && store.isSessionResultAbsentOrAging(hashName(name));
+        return store.isSessionResultAbsentOrAging(hashName(name));
     }
 
     /** Returns whether it is certain that no connection was granted the lock after {@code session}. */
     boolean isLastGrantee(String name, SqlSession session) {
         SessionResult grant = store.findSessionResult(hashName(name));
         if (grant == null) {
-            return !isEnabled() || store.getExpiredSessionIndex() == 0;
+            return store.getExpiredSessionIndex() == 0;
         }
         return grant.sequence() == session.options.connectionId()
                 && (grant.insertId() == 0 || grant.insertId() == session.routerSessionId);

@@ -89,10 +89,6 @@ final class SessionTransactions {
         return transaction != null && transaction.isLarge();
     }
 
-    boolean hasState() {
-        return multiStatement || holdsSessionLocks() || nextRepeatableRead != null || nextReadOnly != null;
-    }
-
     boolean holdsRowLocks() {
         return transaction != null && transaction.hasLocks();
     }

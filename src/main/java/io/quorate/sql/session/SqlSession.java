@@ -17,7 +17,6 @@ import io.quorate.sql.UpdateResult;
 import io.quorate.sql.parse.LexicalMode;
 import io.quorate.sql.runtime.MemoryAccount;
 import io.quorate.sql.transaction.AbortedWriter;
-import io.quorate.store.GroupVersion;
 import io.quorate.store.payload.SessionResult;
 import java.time.Duration;
 import java.time.ZoneId;
@@ -405,18 +404,14 @@ final class SqlSession implements Session {
     }
 
     @Override
-    public byte @Nullable [] exportStatementState() {
-        return carriesStatementState() ? StatementStateCodec.encodeState(this) : null;
+    public byte[] exportStatementState() {
+        return StatementStateCodec.encodeState(this);
     }
 
     @Override
     public void importStatementState(byte[] encoded) {
         StatementStateCodec.decodeState(encoded, this);
         lostTransaction.setAborted(diagnostics.hasError(ErrorCode.DEADLOCK));
-    }
-
-    private boolean carriesStatementState() {
-        return services.store.getGroupVersion().isAtLeast(GroupVersion.V2);
     }
 
     @Override
@@ -491,9 +486,7 @@ final class SqlSession implements Session {
 
     @Override
     public boolean hasTransactionState() {
-        return carriesStatementState()
-                ? isInTransaction() || transactions.holdsSessionLocks()
-                : transactions.hasState();
+        return isInTransaction() || transactions.holdsSessionLocks();
     }
 
     @Override

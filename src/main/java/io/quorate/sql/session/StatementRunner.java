@@ -14,7 +14,6 @@ import io.quorate.sql.runtime.Suspension;
 import io.quorate.sql.syntax.Node;
 import io.quorate.sql.syntax.Statement;
 import io.quorate.sql.transaction.DeadlockException;
-import io.quorate.store.GroupVersion;
 import io.quorate.store.StoreException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
@@ -200,12 +199,9 @@ final class StatementRunner {
     private void checkCannotHaveCommitted(Execution current) {
         Statement statement = current.getStatement();
         boolean lost = session.lostTransaction.isPending();
-        // Before group version 2, table locks and SET TRANSACTION count as a lost transaction too.
-        boolean wasInTransaction =
-                lost && session.services.store.getGroupVersion().isAtLeast(GroupVersion.V2);
         boolean isWrite = statement instanceof Statement.DataStatement && !(statement instanceof Statement.Select);
         if (statement instanceof Statement.Ddl
-                || (isWrite && session.isAutocommit() && !wasInTransaction)
+                || (isWrite && session.isAutocommit() && !lost)
                 || (lost && findRole() == TransactionRole.COMMITS)) {
             throw new SqlException(
                     ErrorCode.OUTCOME_UNKNOWN, "The session's result expired before the router reconnected");

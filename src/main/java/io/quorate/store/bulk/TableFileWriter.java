@@ -1,6 +1,5 @@
 package io.quorate.store.bulk;
 
-import io.quorate.store.GroupVersion;
 import io.quorate.store.entry.EntrySink;
 import io.quorate.store.sst.OutputFile;
 import io.quorate.store.sst.SstWriter;
@@ -15,14 +14,12 @@ import org.jspecify.annotations.Nullable;
 public final class TableFileWriter implements EntrySink, AutoCloseable {
     private final Path pathPrefix;
     private final long maxFileBytes;
-    private final GroupVersion version;
     private final OutputFile.Factory fileFactory;
     private final List<String> fileNames = new ArrayList<>();
     private @Nullable SstWriter file;
     private byte @Nullable [] firstKey;
 
-    public TableFileWriter(Path pathPrefix, long maxFileBytes, GroupVersion version, OutputFile.Factory fileFactory) {
-        this.version = version;
+    public TableFileWriter(Path pathPrefix, long maxFileBytes, OutputFile.Factory fileFactory) {
         this.fileFactory = fileFactory;
         this.pathPrefix = pathPrefix;
         this.maxFileBytes = maxFileBytes;
@@ -64,7 +61,7 @@ public final class TableFileWriter implements EntrySink, AutoCloseable {
             }
             finishFile();
             fileNames.add(pathPrefix.getFileName() + "-" + fileNames.size() + ".sst");
-            file = new SstWriter(fileFactory.createFile(pathPrefix.resolveSibling(fileNames.getLast())), version);
+            file = new SstWriter(fileFactory.createFile(pathPrefix.resolveSibling(fileNames.getLast())));
         }
         return file;
     }

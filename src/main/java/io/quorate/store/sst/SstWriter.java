@@ -4,7 +4,6 @@ import static io.quorate.store.sst.SstFormat.KEY_TRAILER_BYTES;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.quorate.schema.ByteWriter;
-import io.quorate.store.GroupVersion;
 import io.quorate.store.entry.KeyPrefix;
 import io.quorate.store.sst.SstFormat.BlockHandle;
 import java.io.Closeable;
@@ -33,7 +32,6 @@ public final class SstWriter implements Closeable {
     private record IndexPartition(int start, int end, byte[] lastKey) {}
 
     private final OutputFile file;
-    private final boolean partitionsIndex;
     private final List<IndexPartition> indexPartitions = new ArrayList<>();
     private final ByteWriter buffer = new ByteWriter(2 * BUFFER_BYTES);
     private final BlockBuilder block = new BlockBuilder(buffer);
@@ -47,9 +45,8 @@ public final class SstWriter implements Closeable {
     private long valueBytes;
     private long dataBlockCount;
 
-    /** Takes ownership of {@code file}, which every node of a group at {@code version} can then read. */
-    public SstWriter(OutputFile file, GroupVersion version) {
-        partitionsIndex = version.allowsPartitionedIndexes();
+    /** Takes ownership of {@code file}. */
+    public SstWriter(OutputFile file) {
         this.file = file;
     }
 
@@ -127,7 +124,7 @@ public final class SstWriter implements Closeable {
                 lastKey.toByteArray(),
                 appendTrailer(blockStart, compressionType).encode());
         dataBlockCount++;
-        if (partitionsIndex && index.getLength() >= INDEX_PARTITION_BYTES) {
+        if (index.getLength() >= INDEX_PARTITION_BYTES) {
             finishIndexPartition();
         }
         if (buffer.length() >= BUFFER_BYTES) {

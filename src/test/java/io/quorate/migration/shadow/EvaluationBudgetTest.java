@@ -49,9 +49,8 @@ class EvaluationBudgetTest {
     private static final Duration TOTAL_APPLY_TIME = Duration.ofSeconds(3);
 
     @ParameterizedTest
-    @CsvSource({"V3,none,true", "V3,crash,true", "V3,snapshot,true", "V2,none,true", "V2,crash,false"})
-    void defersRestOfCostlyEntry(
-            GroupVersion version, String interruption, boolean expectedKept, @TempDir Path directory)
+    @CsvSource({"V3,none", "V3,crash", "V3,snapshot", "V2,none", "V2,crash"})
+    void defersRestOfCostlyEntry(GroupVersion version, String interruption, @TempDir Path directory)
             throws IOException {
         try (BuildScenario scenario = createScenario(directory)) {
             TestNode node = scenario.node;
@@ -84,7 +83,7 @@ class EvaluationBudgetTest {
             node.crashAndReopenStore();
             waitForBuild(scenario);
 
-            assertThat(readAttemptId(scenario) == attemptId).isEqualTo(expectedKept);
+            assertThat(readAttemptId(scenario)).isEqualTo(attemptId);
             new ModelTable(scenario.plan.target())
                     .assertStoreHasRows(
                             node.getStore(),

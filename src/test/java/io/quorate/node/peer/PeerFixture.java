@@ -47,8 +47,7 @@ public final class PeerFixture implements AutoCloseable {
                 eventLoops.get(host).next(),
                 tlsContexts.getLast(),
                 cluster.getNode(node.name()).group(),
-                getAddress(host),
-                () -> true);
+                getAddress(host));
         cluster.listNodes().forEach(peer -> network.setPeerAddress(new NodeId(peer.id()), peer.peerAddress()));
         network.startListening();
         return network;

@@ -2,9 +2,11 @@ package io.quorate.node.peer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
 import io.quorate.replication.NodeId;
 import io.quorate.replication.message.Envelope;
 import io.quorate.replication.message.Message;
+import io.quorate.replication.message.MessageCodec;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
@@ -87,6 +89,32 @@ class SameNameTest {
         old.sendMessage(SERVER, new Message.Probe(1));
 
         assertThat(old.messages.poll(20, TimeUnit.SECONDS)).isEqualTo(Map.entry(SERVER, new Message.NotMember()));
+    }
+
+    @Test
+    void ignoresPeerThatAnnouncesNoAddressLikeAReleaseBefore020() throws InterruptedException {
+        PeerNetwork network = fixture.startNetwork(PEER, OTHER_HOST);
+        PeerConnection.Listener listener = new PeerConnection.Listener() {
+            @Override
+            public void onEstablished(PeerConnection connection) {
+                sendFrame(connection, new Message.PauseWarning());
+                connection.announceAddress(fixture.getAddress(PEER));
+                sendFrame(connection, new Message.Nominate(false));
+            }
+
+            @Override
+            public void onFrame(PeerConnection connection, byte type, ByteBuf body) {}
+        };
+
+        network.getEventLoop()
+                .execute(() ->
+                        network.connect(new PeerConnection.Target(SERVER, PeerTransport.SERVICE), listener, _ -> {}));
+
+        assertThat(server.messages.take()).isEqualTo(Map.entry(PEER, new Message.Nominate(false)));
+    }
+
+    private static void sendFrame(PeerConnection connection, Message message) {
+        connection.sendFrame(PeerConnection.PROTOCOL_FRAME, MessageCodec.encodeParts(new Envelope(1, 1, message)));
     }
 
     private Endpoint connectFromOtherHost() throws InterruptedException {

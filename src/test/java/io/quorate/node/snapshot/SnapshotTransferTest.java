@@ -11,7 +11,6 @@ import io.quorate.platform.Directories;
 import io.quorate.replication.MalformedDataException;
 import io.quorate.replication.NodeId;
 import io.quorate.replication.budget.TransferPacer;
-import io.quorate.store.GroupVersion;
 import io.quorate.store.Store;
 import io.quorate.store.StoreCheckpoint;
 import io.quorate.store.StoreOptions;
@@ -205,7 +204,7 @@ class SnapshotTransferTest {
 
     @Test
     void releasesEachFileThatAMemberHasReceivedAndStillResumes() throws IOException {
-        source.getApplier().apply(SOURCE_INDEX + 1, GroupVersion.V2.encodeEntry());
+        source.getApplier().skipEntry(SOURCE_INDEX + 1);
         source.getApplier().writeBatch();
         try (RequestChannel channel = targetNetwork.openRequestChannel(SOURCE, SnapshotMessage.SERVICE)) {
             SnapshotDownload download = new SnapshotDownload(

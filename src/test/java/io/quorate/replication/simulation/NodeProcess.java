@@ -180,6 +180,11 @@ final class NodeProcess implements ReplicationListener, SimulatedPipeline.Host {
     }
 
     @Override
+    public byte[] findRequiredPayload() {
+        return group.requiredPayloads.poll();
+    }
+
+    @Override
     public void onReadsConfirmed(long ticket, long readIndex) {
         pipeline.confirmTickets(ticket, readIndex);
     }

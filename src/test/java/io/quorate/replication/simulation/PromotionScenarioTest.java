@@ -10,6 +10,8 @@ import io.quorate.replication.OperationResult;
 import io.quorate.replication.ReplicationProtocol;
 import io.quorate.replication.Role;
 import io.quorate.replication.RoleState;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -50,6 +52,23 @@ class PromotionScenarioTest extends GroupScenario {
         n1.process.pause();
 
         assertThat(measureMillis(() -> commitWrites(1))).isLessThan(1450);
+    }
+
+    @Test
+    void appliesRequiredPayloadBeforeServing() {
+        long epochStartIndex = group.checker.getCommitIndex() + 1;
+        group.requiredPayloads.add(WriteKind.PLAIN.createPayload(0));
+        List<Long> appliedIndexes = new ArrayList<>();
+        group.roleChangeListener = machine -> {
+            if (machine.process.roleState.role() == Role.PRIMARY) {
+                appliedIndexes.add(machine.process.store.getAppliedIndex());
+            }
+        };
+
+        n1.crash();
+        group.waitForPrimary();
+
+        assertThat(appliedIndexes).containsExactly(epochStartIndex + 1);
     }
 
     @Test

@@ -8,10 +8,12 @@ import io.quorate.replication.ReplicationSettings;
 import io.quorate.replication.ReplicationStatus;
 import io.quorate.replication.Role;
 import io.quorate.replication.TrustState;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -41,6 +43,9 @@ final class SimulatedGroup {
     long minRetainedEntryCount = 100_000;
     double buildFailureProbability;
     boolean encodesMessages = true;
+    /** What the next primary must apply before it serves. */
+    final Queue<byte[]> requiredPayloads = new ArrayDeque<>();
+
     Consumer<Machine> roleChangeListener = _ -> {};
     Consumer<Machine> snapshotListener = _ -> {};
 

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import io.quorate.migration.pacing.Pacer;
 import io.quorate.migration.pacing.Throttle;
 import io.quorate.platform.FileAccess;
-import io.quorate.store.GroupVersion;
 import io.quorate.store.Keyspace;
 import io.quorate.store.KeyspaceName;
 import io.quorate.store.ReadView;
@@ -80,9 +79,6 @@ class TableFilesTest {
     @MethodSource("generateSeeds")
     void agreesWithRocksDbAfterFlushesIngestsAndCompactions(int seed) throws IOException, RocksDBException {
         random.setSeed(seed * 7919L);
-        if (seed % 2 == 1) {
-            replaceKeyspaceAtVersion2();
-        }
         keyspace.getRocksDb().disableFileDeletions();
         for (int round = 0; round < 10; round++) {
             switch (random.nextInt(5)) {
@@ -134,15 +130,8 @@ class TableFilesTest {
     }
 
     @Test
-    void partitionsIndexesOnlyFromVersion2AndAfterRestarts() throws IOException, RocksDBException {
-        assertThat(addFilesAndCountPartitions()).containsExactly(0L, 0L);
-
-        replaceKeyspaceAtVersion2();
+    void partitionsIndexesOfIngestedAndFlushedFiles() throws IOException, RocksDBException {
         assertThat(addFilesAndCountPartitions()).hasSize(2).allMatch(count -> count > 1);
-
-        store.close();
-        openStore();
-        assertThat(addFilesAndCountPartitions()).filteredOn(count -> count > 1).hasSize(2);
     }
 
     @Test
@@ -232,9 +221,8 @@ class TableFilesTest {
 
     @Test
     void refusesKeysOutOfOrder() throws IOException {
-        try (SstWriter writer = new SstWriter(
-                new Throttle(new Pacer(1)).startTask().createFile(directory.resolve("unordered.sst")),
-                GroupVersion.V2)) {
+        try (SstWriter writer =
+                new SstWriter(new Throttle(new Pacer(1)).startTask().createFile(directory.resolve("unordered.sst")))) {
             writer.addTombstone(new byte[] {-1}, 0, 1);
             assertThatThrownBy(() -> writer.addTombstone(new byte[] {1}, 0, 1))
                     .hasMessageContaining("not in key order");
@@ -264,13 +252,6 @@ class TableFilesTest {
             file.seek(offset);
             file.write(value ^ mask);
         }
-    }
-
-    private void replaceKeyspaceAtVersion2() {
-        store.getApplier().apply(1, GroupVersion.V2.encodeEntry());
-        store.getApplier().writeBatch();
-        keyspace =
-                store.openKeyspaces(List.of(new KeyspaceName.Local(2, "test"))).getFirst();
     }
 
     /** Ingests one large file and flushes another, checks that both readers find their keys, and describes all files. */
@@ -353,7 +334,7 @@ class TableFilesTest {
     private void ingestChanges(Map<String, String> changes) throws IOException, RocksDBException {
         Path path = directory.resolve("changes.sst");
         try (SstWriter writer =
-                new SstWriter(new Throttle(new Pacer(1)).startTask().createFile(path), store.getGroupVersion())) {
+                new SstWriter(new Throttle(new Pacer(1)).startTask().createFile(path))) {
             for (Map.Entry<String, String> change : changes.entrySet()) {
                 int keyLength = change.getKey().length() / 2;
                 if (change.getValue() == null) {
