@@ -1,5 +1,6 @@
 package io.quorate.cli;
 
+import io.quorate.cluster.LocalPaths;
 import io.quorate.cluster.Address;
 import io.quorate.cluster.ClusterConfig;
 import io.quorate.cluster.GroupConfig;
@@ -55,9 +56,17 @@ public abstract class ClusterCommand extends BaseCommand implements Callable<Int
             if (!hasClusterFile()) {
                 throw OperationException.ofInvalidInput("no cluster file; pass --cluster FILE or set QUORATE_CLUSTER");
             }
-            cluster = CommandPreloader.readCluster(Path.of(clusterFile));
+            cluster = CommandPreloader.readCluster(parseClusterPath());
         }
         return cluster;
+    }
+
+    private Path parseClusterPath() {
+        try {
+            return LocalPaths.parsePath(clusterFile);
+        } catch (IllegalArgumentException e) {
+            throw OperationException.ofInvalidInput("invalid cluster file: " + e.getMessage());
+        }
     }
 
     protected final synchronized ClusterClient getClient() {

@@ -163,7 +163,7 @@ final class ClusterFileParser {
             throw new IllegalArgumentException(
                     "'~' is not expanded in '" + text + "', expected an absolute or relative path");
         }
-        return file.resolveSibling(text).normalize();
+        return file.resolveSibling(LocalPaths.parsePath(text)).normalize();
     }
 
     private static ByteSize parseNodeMemory(String text, MemoryProfile profile) {

@@ -1,5 +1,9 @@
 package io.quorate.cli;
 
+import java.util.List;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.Files;
+import java.io.IOException;
 import static io.quorate.testing.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -73,6 +77,16 @@ class MainTest {
         assertThat(runOnCluster(arguments).assertExitCode(expectedExitCode).stderr())
                 .contains(expectedMessage)
                 .doesNotContain("\tat ");
+    }
+
+    @Test
+    void refusesUrlAsClusterFileAndInIt() throws IOException {
+        Path file = directory.resolve("cluster.yaml");
+        Files.writeString(file, "credentials_directory: s3://127.0.0.1/bucket\n", StandardOpenOption.APPEND);
+
+        for (String argument : List.of("file://" + file, file.toString())) {
+            assertThat(runCommand("init", "--cluster", argument).assertExitCode(2).stderr()).contains("is a URL");
+        }
     }
 
     @Test
