@@ -7,7 +7,7 @@ import io.quorate.cluster.admin.NodeStatus;
 import io.quorate.cluster.admin.NodeStatus.State;
 import io.quorate.cluster.admin.NodeStatus.Trust;
 import io.quorate.cluster.status.Problem.Severity;
-import io.quorate.platform.Majority;
+import io.quorate.base.Majority;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -28,7 +28,7 @@ final class ProblemFinder {
 
     private static final Duration CERTIFICATE_WARNING_PERIOD = Duration.ofDays(30);
     private static final Comparator<NodeStatus> LOG_ORDER =
-            Comparator.comparingLong(NodeStatus::epoch).thenComparingLong(NodeStatus::logIndex);
+            Comparator.comparingLong(NodeStatus::epoch).thenComparingLong(status -> Math.max(status.logIndex(), status.appliedIndex()));
 
     private final GroupView view;
     private final List<Problem> problems = new ArrayList<>();
@@ -62,8 +62,7 @@ final class ProblemFinder {
                 addCriticalProblem("the next node failure stops writes: failures_tolerated=0", null);
             }
         } else if (view.nodes().stream().allMatch(node -> node.hasState(State.EMPTY))) {
-            addCriticalProblem(
-                    "the group has not been created: every node is empty", "quorate group create " + view.name());
+            checkEmptyGroup();
         } else if (!view.hasReachableMajority()) {
             addCriticalProblem(
                     "no majority, writes are refused: reachable=%d, majority=%d; start the unreachable nodes%s"
@@ -77,7 +76,39 @@ final class ProblemFinder {
                     "no primary, writes are refused: a majority has no disk space; free space on the nodes' disks or enlarge them",
                     null);
         } else {
-            checkTrust();
+            findTablesAheadOfLogs().ifPresentOrElse(this::reportOldLogs, this::checkTrust);
+        }
+    }
+
+    /** Returns the node with the newest tables, if it has applied entries that a majority's logs do not hold. */
+    private Optional<NodeStatus> findTablesAheadOfLogs() {
+        List<NodeStatus> voters = listIntactVoters();
+        return view.listStatuses().stream()
+                .max(Comparator.comparingLong(NodeStatus::appliedIndex))
+                .filter(newest -> voters.size() >= view.getMajoritySize()
+                        && voters.stream().allMatch(voter -> voter.logIndex() < newest.appliedIndex()));
+    }
+
+    private void reportOldLogs(NodeStatus newest) {
+        addCriticalProblem(
+                "writes are refused: the logs were rolled back, and end before applied_index=%d of node %s; start the nodes on their current logs, or if those are lost run %s"
+                        .formatted(newest.appliedIndex(), newest.id(), formatRecoveryCommand(newest)),
+                null);
+    }
+
+    private List<NodeStatus> listIntactVoters() {
+        return Stream.of(Trust.VERIFIED, Trust.UNVERIFIED)
+                .flatMap(trust -> view.listVoterStatuses(trust).stream())
+                .toList();
+    }
+
+    /** An empty node has an alert if it has set tables aside, which a new group would not contain. */
+    private void checkEmptyGroup() {
+        if (view.listStatuses().stream().allMatch(status -> status.alerts().isEmpty())) {
+            addCriticalProblem(
+                    "the group has not been created: every node is empty", "quorate group create " + view.name());
+        } else {
+            addCriticalProblem("every node is empty; resolve the problems of the nodes before you create the group", null);
         }
     }
 
@@ -157,9 +188,7 @@ final class ProblemFinder {
 
     /** Explains a group that has enough trusted nodes and no primary. A node without tables votes, but is never promoted. */
     private void checkTables() {
-        List<NodeStatus> voters = Stream.of(Trust.VERIFIED, Trust.UNVERIFIED)
-                .flatMap(trust -> view.listVoterStatuses(trust).stream())
-                .toList();
+        List<NodeStatus> voters = listIntactVoters();
         List<String> idsWithoutTables = voters.stream()
                 .filter(ProblemFinder::hasLostTables)
                 .map(NodeStatus::id)

@@ -24,11 +24,12 @@ public final class GroupViewBuilder {
     private final Set<Integer> pending = new TreeSet<>();
     private final Set<Integer> withFormerData = new HashSet<>();
     private final Set<Integer> drained = new HashSet<>();
-    private final Set<Integer> withoutTables = new HashSet<>();
+    private final Map<Integer, Long> appliedIndexes = new HashMap<>();
     private final Set<Integer> withStalledLog = new HashSet<>();
     private final Set<Integer> withStalledTables = new HashSet<>();
     private final Map<Integer, HostLoad> hostLoads = new HashMap<>();
     private final Map<Integer, NodeStatus.Versions> versions = new HashMap<>();
+    private final Map<Integer, List<NodeStatus.Alert>> alerts = new HashMap<>();
     private double writesPerSecond;
     private long diskFreeBytes = 1L << 30;
     private long epoch = 1;
@@ -63,13 +64,23 @@ public final class GroupViewBuilder {
         return this;
     }
 
+    public GroupViewBuilder setAlert(String description, int nodeNumber) {
+        alerts.put(nodeNumber, List.of(new NodeStatus.Alert(description, null)));
+        return this;
+    }
+
     public GroupViewBuilder setDrained(Integer... nodeNumbers) {
         drained.addAll(List.of(nodeNumbers));
         return this;
     }
 
     public GroupViewBuilder setTablesLost(Integer... nodeNumbers) {
-        withoutTables.addAll(List.of(nodeNumbers));
+        return setAppliedIndex(0, nodeNumbers);
+    }
+
+    /** Every log ends at index 10. */
+    public GroupViewBuilder setAppliedIndex(long index, Integer... nodeNumbers) {
+        List.of(nodeNumbers).forEach(number -> appliedIndexes.put(number, index));
         return this;
     }
 
@@ -146,13 +157,13 @@ public final class GroupViewBuilder {
                 state == State.NO_PRIMARY ? null : "n1",
                 10,
                 10,
-                withoutTables.contains(number) ? 0 : 10,
+                appliedIndexes.getOrDefault(number, 10L),
                 1,
                 versions.get(number),
                 state == State.LAGGING ? 2.5 : 0,
                 List.of(),
                 pending.stream().map(pendingNumber -> idPrefix + pendingNumber).toList(),
-                List.of(),
+                alerts.getOrDefault(number, List.of()),
                 new NodeStatus.Resources(
                         diskFreeBytes,
                         1L << 30,

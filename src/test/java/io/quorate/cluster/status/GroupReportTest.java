@@ -37,6 +37,21 @@ class GroupReportTest {
     }
 
     @Test
+    void advisesRecoveryFromNewestTablesIfEveryLogEndsBeforeThem() {
+        group.setState(State.NO_PRIMARY, 1, 2, 3, 4, 5).setAppliedIndex(15, 2).setAppliedIndex(20, 4);
+
+        assertThat(buildReport().problems().getFirst().description())
+                .contains("the logs were rolled back", "quorate group recover g1 --from n4");
+    }
+
+    @Test
+    void advisesNoCreationOfGroupWhoseNodesHaveSetTablesAside() {
+        group.setState(State.EMPTY, 1, 2, 3, 4, 5).setAlert("started without the log of its tables", 2);
+
+        assertThat(buildReport().problems()).isNotEmpty().allMatch(problem -> problem.command() == null);
+    }
+
+    @Test
     void excludesNodeWithStalledLogFromFailureToleranceAndAvailability() {
         group.setLogStalled(2);
 
