@@ -13,4 +13,9 @@ public final class Majority {
     public static boolean isReached(long count, int totalCount) {
         return count >= computeSize(totalCount);
     }
+
+    /** Returns whether {@code totalCount} nodes have no majority without {@code count} of them. */
+    public static boolean isBlockedBy(long count, int totalCount) {
+        return !isReached(totalCount - count, totalCount);
+    }
 }

@@ -1,9 +1,9 @@
 package io.quorate.cli;
 
-import io.quorate.cluster.LocalPaths;
 import io.quorate.cluster.Address;
 import io.quorate.cluster.ClusterConfig;
 import io.quorate.cluster.GroupConfig;
+import io.quorate.cluster.LocalPaths;
 import io.quorate.cluster.OperationException;
 import io.quorate.cluster.admin.ClusterClient;
 import io.quorate.cluster.admin.Endpoint;

@@ -1,5 +1,6 @@
 package io.quorate.migration;
 
+import io.quorate.base.Majority;
 import io.quorate.schema.KeyEffect;
 import io.quorate.schema.TableChange;
 import io.quorate.store.Keyspace;
@@ -104,7 +105,7 @@ public record BuildEstimate(
                 .map(voter -> voter.getKey() + " has " + formatBytes(voter.getValue()))
                 .sorted()
                 .toList();
-        if (builtBytes == 0 || voterCount - shortages.size() > voterCount / 2) {
+        if (builtBytes == 0 || !Majority.isBlockedBy(shortages.size(), voterCount)) {
             return Optional.empty();
         }
         return Optional.of(

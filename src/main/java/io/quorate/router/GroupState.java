@@ -2,6 +2,7 @@ package io.quorate.router;
 
 import static io.quorate.cluster.admin.NodeStatus.computeEpochRange;
 
+import io.quorate.base.Majority;
 import io.quorate.cluster.admin.GenerationChoice;
 import io.quorate.mysql.relay.RelayMessage.NodeState;
 import java.util.Arrays;
@@ -149,7 +150,7 @@ final class GroupState {
     }
 
     private @Nullable String findRefusal(int memberCount) {
-        boolean hasMajority = reports.size() > memberCount / 2;
+        boolean hasMajority = Majority.isReached(reports.size(), memberCount);
         if (tick - lastPrimaryTick <= (hasMajority ? NO_PRIMARY_TIMEOUT_TICKS : NO_MAJORITY_TIMEOUT_TICKS)) {
             return null;
         }

@@ -1,9 +1,5 @@
 package io.quorate.cli;
 
-import java.util.List;
-import java.nio.file.StandardOpenOption;
-import java.nio.file.Files;
-import java.io.IOException;
 import static io.quorate.testing.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,8 +8,12 @@ import io.quorate.cluster.MemoryProfile;
 import io.quorate.cluster.local.LocalTopology;
 import io.quorate.cluster.local.PortReservation;
 import io.quorate.testing.CommandResult;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -85,7 +85,10 @@ class MainTest {
         Files.writeString(file, "credentials_directory: s3://127.0.0.1/bucket\n", StandardOpenOption.APPEND);
 
         for (String argument : List.of("file://" + file, file.toString())) {
-            assertThat(runCommand("init", "--cluster", argument).assertExitCode(2).stderr()).contains("is a URL");
+            assertThat(runCommand("init", "--cluster", argument)
+                            .assertExitCode(2)
+                            .stderr())
+                    .contains("is a URL");
         }
     }
 

@@ -5,6 +5,7 @@ import static io.quorate.cli.TextFormat.formatProgressBar;
 import static io.quorate.cli.TextFormat.formatSeconds;
 import static io.quorate.cli.TextFormat.formatValue;
 
+import io.quorate.base.Majority;
 import io.quorate.cli.TextTable;
 import io.quorate.cluster.admin.migration.GroupMigration;
 import io.quorate.cluster.admin.migration.GroupMigration.NodeProgress;
@@ -174,7 +175,7 @@ public final class MigrationText {
     private static Optional<NodeProgress> findMedianNode(GroupMigration group) {
         return group.nodes().stream()
                 .sorted(Comparator.comparingDouble(node -> -Objects.requireNonNullElse(node.progress(), -1.0)))
-                .skip(group.nodes().size() / 2)
+                .skip(Majority.computeSize(group.nodes().size()) - 1)
                 .findFirst();
     }
 

@@ -1,8 +1,8 @@
 package io.quorate.cli.recovery;
 
+import io.quorate.base.Majority;
 import io.quorate.cluster.GroupConfig;
 import io.quorate.cluster.admin.GroupMember;
-import io.quorate.platform.Majority;
 import java.util.List;
 import picocli.CommandLine.Option;
 

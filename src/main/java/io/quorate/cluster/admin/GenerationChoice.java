@@ -3,6 +3,7 @@ package io.quorate.cluster.admin;
 import static io.quorate.cluster.admin.NodeStatus.computeEpochRange;
 import static java.util.Objects.requireNonNull;
 
+import io.quorate.base.Majority;
 import io.quorate.cluster.GenerationId;
 import io.quorate.cluster.GroupConfig;
 import java.util.Collection;
@@ -48,7 +49,7 @@ public record GenerationChoice(
         boolean replacesGeneration(Holders other) {
             long takenCount = nodeIds.stream().filter(other.memberIds::contains).count();
             return epochRange == other.epochRange
-                    ? !equals(other) && 2 * takenCount > other.memberIds.size()
+                    ? !equals(other) && Majority.isReached(takenCount, other.memberIds.size())
                     : epochRange > other.epochRange && (other.epochRange == 0 || takenCount > 0);
         }
 

@@ -1,5 +1,6 @@
 package io.quorate.cluster.admin;
 
+import io.quorate.base.Majority;
 import io.quorate.cluster.GenerationId;
 import io.quorate.cluster.Names;
 import java.util.List;
@@ -109,7 +110,7 @@ public record GroupView(
     }
 
     public int getMajoritySize() {
-        return listVoters().size() / 2 + 1;
+        return Majority.computeSize(listVoters().size());
     }
 
     /** Describes a zone whose loss would leave no majority. A group in one zone makes no claim about zone loss. */
@@ -118,7 +119,7 @@ public record GroupView(
                 .collect(Collectors.groupingBy(node -> node.member().zone(), TreeMap::new, Collectors.counting()));
         return voterCounts.entrySet().stream()
                 .filter(zone -> voterCounts.size() > 1
-                        && 2 * zone.getValue() >= listVoters().size())
+                        && Majority.isBlockedBy(zone.getValue(), listVoters().size()))
                 .findFirst()
                 .map(zone -> "zone %s holds %d of %d nodes, so its loss would leave no majority"
                         .formatted(zone.getKey(), zone.getValue(), listVoters().size()));

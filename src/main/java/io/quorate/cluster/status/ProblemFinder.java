@@ -1,5 +1,6 @@
 package io.quorate.cluster.status;
 
+import io.quorate.base.Majority;
 import io.quorate.cluster.Names;
 import io.quorate.cluster.admin.GroupView;
 import io.quorate.cluster.admin.GroupView.NodeView;
@@ -7,7 +8,6 @@ import io.quorate.cluster.admin.NodeStatus;
 import io.quorate.cluster.admin.NodeStatus.State;
 import io.quorate.cluster.admin.NodeStatus.Trust;
 import io.quorate.cluster.status.Problem.Severity;
-import io.quorate.base.Majority;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -27,8 +27,8 @@ final class ProblemFinder {
     private static final long FULL_DISK_FREE_BYTES = 32 << 20;
 
     private static final Duration CERTIFICATE_WARNING_PERIOD = Duration.ofDays(30);
-    private static final Comparator<NodeStatus> LOG_ORDER =
-            Comparator.comparingLong(NodeStatus::epoch).thenComparingLong(status -> Math.max(status.logIndex(), status.appliedIndex()));
+    private static final Comparator<NodeStatus> LOG_ORDER = Comparator.comparingLong(NodeStatus::epoch)
+            .thenComparingLong(status -> Math.max(status.logIndex(), status.appliedIndex()));
 
     private final GroupView view;
     private final List<Problem> problems = new ArrayList<>();
@@ -108,7 +108,8 @@ final class ProblemFinder {
             addCriticalProblem(
                     "the group has not been created: every node is empty", "quorate group create " + view.name());
         } else {
-            addCriticalProblem("every node is empty; resolve the problems of the nodes before you create the group", null);
+            addCriticalProblem(
+                    "every node is empty; resolve the problems of the nodes before you create the group", null);
         }
     }
 

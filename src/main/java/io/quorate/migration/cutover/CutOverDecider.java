@@ -2,6 +2,7 @@ package io.quorate.migration.cutover;
 
 import static java.util.Objects.requireNonNull;
 
+import io.quorate.base.Majority;
 import io.quorate.migration.Controls;
 import io.quorate.schema.ErrorCode;
 import java.time.Duration;
@@ -276,7 +277,7 @@ public final class CutOverDecider {
     }
 
     private static boolean isMajority(int count, List<VoterState> voters) {
-        return count > voters.size() / 2;
+        return Majority.isReached(count, voters.size());
     }
 
     private static List<String> listNodes(List<VoterState> voters, Predicate<VoterState> filter) {

@@ -1,5 +1,6 @@
 package io.quorate.migration.cutover;
 
+import io.quorate.base.Majority;
 import io.quorate.migration.Migration;
 import io.quorate.migration.Stage;
 import java.util.ArrayList;
@@ -42,11 +43,13 @@ public final class CutOverGuard {
                         .noneMatch(migration -> isLeftOut(voter.getKey(), voter.getValue(), migration)))
                 .map(Map.Entry::getKey)
                 .collect(Collectors.toCollection(ArrayList::new));
-        if (completeNodes.size() <= servedIndexes.size() / 2) {
+        if (!Majority.isReached(completeNodes.size(), servedIndexes.size())) {
             return "ready nodes are still left out of another cut-over";
         }
         openAttempts.forEach(attempt -> completeNodes.removeAll(attempt.leftOutNodes()));
-        return completeNodes.size() > servedIndexes.size() / 2 ? null : "another migration is cutting over";
+        return Majority.isReached(completeNodes.size(), servedIndexes.size())
+                ? null
+                : "another migration is cutting over";
     }
 
     /** {@code outcome} completes once the cut-over is applied or abandoned. */

@@ -1,5 +1,6 @@
 package io.quorate.migration.cutover;
 
+import io.quorate.base.Majority;
 import io.quorate.migration.BuildReport;
 import io.quorate.migration.pacing.RowLimits;
 import java.time.Duration;
@@ -22,7 +23,7 @@ public record GroupProgress(double fraction, @Nullable Duration remainingTime) {
         if (reports.isEmpty()) {
             return new GroupProgress(0, null);
         }
-        int majorityRank = Math.min(voterCount / 2, reports.size() - 1);
+        int majorityRank = Math.min(Majority.computeSize(voterCount), reports.size()) - 1;
         List<Double> fractions = reports.stream()
                 .map(report -> report.progress().fraction())
                 .sorted(Comparator.reverseOrder())

@@ -2,6 +2,7 @@ package io.quorate.migration.cutover;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.quorate.base.Majority;
 import io.quorate.migration.Controls;
 import io.quorate.migration.DataLossPolicy;
 import io.quorate.migration.Migration;
@@ -148,10 +149,11 @@ public final class MigrationController {
     /** Only a failed build causes a switchover without a wait in the decider. */
     private boolean needsSwitchover(List<VoterState> voters) {
         return voters.stream().anyMatch(voter -> voter.node().equals(primaryNode) && voter.isFailed())
-                && voters.stream()
+                && Majority.isReached(
+                        voters.stream()
                                 .filter(voter -> voter.isReady() || voter.isBlocked())
-                                .count()
-                        > voters.size() / 2;
+                                .count(),
+                        voters.size());
     }
 
     private Decision chooseBuildStep(Observation observation, long nowNanos) {

@@ -2,6 +2,7 @@ package io.quorate.node.identity;
 
 import static io.quorate.cluster.admin.NodeStatus.computeEpochRange;
 
+import io.quorate.base.Majority;
 import io.quorate.cluster.GenerationId;
 import io.quorate.cluster.GroupConfig;
 import io.quorate.cluster.admin.GenerationChoice;
@@ -55,7 +56,7 @@ final class ServingPolicy {
                 .filter(node ->
                         answers.stream().anyMatch(answer -> answer.nodeId().equals(node.id())))
                 .count();
-        if (2 * (answerCount + 1) > group.nodes().size()) {
+        if (Majority.isReached(answerCount + 1, group.nodes().size())) {
             awaitingMajority = false;
         }
     }

@@ -1,5 +1,6 @@
 package io.quorate.node.migration;
 
+import io.quorate.base.Majority;
 import io.quorate.cluster.Names;
 import io.quorate.cluster.admin.migration.GroupMigration;
 import io.quorate.cluster.admin.migration.GroupMigration.Layout;
@@ -172,7 +173,7 @@ final class MigrationDescriber {
         String waitReason = drivers.findDriver(migration)
                 .map(MigrationDriver::getWaitReason)
                 .orElse(null);
-        if (countNodes(nodes, ShadowProgress.Phase.READY) <= nodes.size() / 2) {
+        if (!Majority.isReached(countNodes(nodes, ShadowProgress.Phase.READY), nodes.size())) {
             return new Status(State.RUNNING, countNodes(nodes, ShadowProgress.Phase.FAILED) > 0 ? waitReason : null);
         }
         if (migration.controls().postponeCutOver()) {

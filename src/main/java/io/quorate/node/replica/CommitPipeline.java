@@ -1,7 +1,7 @@
 package io.quorate.node.replica;
 
+import io.quorate.base.Majority;
 import io.quorate.cluster.admin.GroupMember;
-import io.quorate.platform.Majority;
 import io.quorate.replication.Member;
 import io.quorate.replication.Membership;
 import io.quorate.replication.NodeId;

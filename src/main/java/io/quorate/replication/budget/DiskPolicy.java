@@ -1,5 +1,6 @@
 package io.quorate.replication.budget;
 
+import io.quorate.base.Majority;
 import io.quorate.replication.Member;
 import io.quorate.replication.Membership;
 import io.quorate.replication.NodeId;
@@ -171,14 +172,13 @@ public final class DiskPolicy {
 
     /** Returns the headroom that each voter of the best majority has, unless too few have reported recently. */
     private Optional<Long> findMajorityHeadroom(Membership membership, long nowMillis) {
-        List<Member> voters =
-                membership.members().stream().filter(Member::voter).toList();
+        List<Member> voters = membership.listVoters();
         return voters.stream()
                 .flatMap(member -> Stream.ofNullable(reports.get(member.id())))
                 .filter(received -> received.isRecent(nowMillis))
                 .map(received -> received.report().headroomBytes() - (admittedBytes - received.admittedBytes()))
                 .sorted(Comparator.reverseOrder())
-                .skip(voters.size() / 2)
+                .skip(Majority.computeSize(voters.size()) - 1)
                 .findFirst();
     }
 

@@ -1,5 +1,6 @@
 package io.quorate.workload.bench;
 
+import io.quorate.base.Majority;
 import io.quorate.cluster.OperationException;
 import io.quorate.cluster.admin.migration.GroupMigration;
 import io.quorate.cluster.admin.migration.MigrationApi;
@@ -186,8 +187,8 @@ public final class Demo {
 
     private void writeWithoutMajority() {
         NodeObservation primary = monitor.waitForPrimary();
-        List<NodeObservation> killed =
-                monitor.listReplicas().subList(0, monitor.getNodes().size() / 2 + 1);
+        List<NodeObservation> killed = monitor.listReplicas()
+                .subList(0, Majority.computeSize(monitor.getNodes().size()));
         killed.forEach(node -> faults.killNode(node, "replica"));
         // A write that arrives before the primary has noticed the loss gets an unknown outcome instead of a refusal.
         Timing.pollUntil(

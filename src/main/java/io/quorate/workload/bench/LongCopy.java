@@ -2,6 +2,7 @@ package io.quorate.workload.bench;
 
 import static java.util.Objects.requireNonNull;
 
+import io.quorate.base.Majority;
 import io.quorate.cluster.admin.migration.MigrationApi;
 import io.quorate.cluster.admin.migration.MigrationRequest;
 import io.quorate.workload.Check;
@@ -185,7 +186,7 @@ public final class LongCopy implements FaultPlan {
         Timing.waitUntil(
                 "the group can lose a node",
                 unit.multipliedBy(UNIT_COUNT),
-                () -> listHealthyNodes(target).size() > nodeCount / 2 + 1);
+                () -> listHealthyNodes(target).size() > Majority.computeSize(nodeCount));
         return listHealthyNodes(target);
     }
 

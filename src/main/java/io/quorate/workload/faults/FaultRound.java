@@ -1,5 +1,6 @@
 package io.quorate.workload.faults;
 
+import io.quorate.base.Majority;
 import io.quorate.cluster.Deadline;
 import io.quorate.cluster.Parallel;
 import io.quorate.cluster.admin.GroupMember;
@@ -231,7 +232,7 @@ final class FaultRound {
     }
 
     private void killMajorityAndStartOne() {
-        int majoritySize = nodes.size() / 2 + 1;
+        int majoritySize = Majority.computeSize(nodes.size());
         killNodes(nodes.subList(0, majoritySize));
         recordMinority(nodes.subList(majoritySize, nodes.size()), () -> Timing.sleep(MINORITY_DURATION));
         startNode(nodes.getFirst());

@@ -1,5 +1,6 @@
 package io.quorate.workload.load;
 
+import io.quorate.base.Majority;
 import io.quorate.workload.Tasks;
 import io.quorate.workload.TimeRange;
 import io.quorate.workload.Timing;
@@ -111,7 +112,7 @@ public final class GroupMonitor implements AutoCloseable {
         return nodes.stream()
                 .mapToLong(NodeObservation::getMigratedNanos)
                 .sorted()
-                .toArray()[nodes.size() / 2];
+                .toArray()[Majority.computeSize(nodes.size()) - 1];
     }
 
     /** Returns the apply lag over the replicas that have no injected fault or delay. */

@@ -135,7 +135,7 @@ class SimulatorTest {
                 createDefect(
                         "a cut-over without a ready majority",
                         "io.quorate.migration.cutover.CutOverDecider",
-                        "count > voters.size() / 2",
+                        "Majority.isReached(count, voters.size())",
                         "count >= voters.size() / 2"),
                 createDefect(
                         "a left-out node applies the cut-over",
