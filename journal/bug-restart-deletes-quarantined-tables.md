@@ -12,6 +12,6 @@ It creates the new tables only after the log's state, so that a loop of failed s
 
 **Cost.** Each loss of `log/state` leaves a copy of the tables until an operator deletes it.
 
-**Limit.** A start on an empty, writable mount point replaces the node's disk witness, so the node is stale when its log returns. If a majority did that, the group needs a recovery.
+**Limit.** A start on an empty, writable mount point replaced the node's disk witness. That has [its own fix](bug-unmounted-log-needs-recovery.md).
 
 **Tests.** `NodeStorageTest.keepsQuarantinedTablesWhenTheLogIsMissingAgain` and `keepsQuarantinedTablesWhenTheNewOnesAreDamaged`, which fail without the fix. The unwritable directory was tried only by hand, because root ignores its mode.

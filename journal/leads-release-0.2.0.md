@@ -7,7 +7,7 @@ That checker runs one group.
 
 Seen once:
 
-- A sole member with an old `log/`, current `tables/` and no witness became primary; four writes got 1180 and had no effect.
+- A sole member with an old `log/`, current `tables/` and no witness became primary; four writes got 1180 and had no effect. In a larger group this [lost writes](bug-old-log-with-current-tables.md), and is fixed.
 - A router on a replaced sole member did not follow a recovery by 6b45cd6 until its restart.
 - For a rollout that a restore of the coordinator group had forgotten, commands advised starting a coordinator although one ran.
 - After error 1213, a table read before `ROLLBACK TO SAVEPOINT` let the later statements commit alone, as after a deadlock in MySQL.
