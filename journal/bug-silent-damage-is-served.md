@@ -31,10 +31,33 @@ Every writable open of RocksDB creates a write-ahead log file with a new number.
 and the store makes none, so the number is constant until the next open. The store records it after its own open and removes the record before the next.
 A crash at any point therefore leaves a matching record or none. A digest of the manifest was rejected, because it could be recorded only at a clean stop.
 
-Below group version 3 the other program may be an earlier release, so nothing is reported. A tool that changed nothing costs one pass and no data.
+Below group version 3 the other program may be an earlier release, so nothing is reported. An open [without a change](bug-snapshot-settles-no-majority.md#evidence-of-a-write) counts as none.
 If every voter reports an open, they all serve during that pass, because it needs a primary. A start costs three more fsyncs.
 
-**Why the rest stays open.** It needs a defect of the node or its memory, a tool that was run on every voter, or one that also removes the record.
+## Snapshots and new primaries
+
+| Gap | Fix | Bound | Test |
+|---|---|---|---|
+| A snapshot's receiver served its source's damage | It refuses reads while the primary compares it with the other nodes, the first range of every index first | 5 s from when it could serve. None with fewer than three members, without a primary, or below group version 4. It stays promotable, behind the ready nodes. | `SnapshotComparisonIT` |
+| With three voters, a damaged node and one snapshot of it overruled the intact node, and replaced it if only values differed | Until a third node has confirmed all of a snapshot, its receiver and one other voter cannot overrule a voter. The finding is `no_majority`. | The marker survives a restart, and ends with the comparison or a later pass | `CopiedMajorityIT`, `RangeVerdictTest` |
+| A new primary was compared at 2% of a thread | After a promotion, or a receiver's unfinished comparison, the rest of the current pass and one whole pass run without pauses | Only while every node serves under 10 requests a second and builds nothing | `CheckPacingTest` |
+
+A receiver in a group with traffic compares only the first ranges, in a fifth of the time.
+
+| Option | Why it was rejected, by reasoning |
+|---|---|
+| The receiver waits for a whole pass | At the 2,600 entries a second of a cold check, 3 billion rows take 13 days for each index. The group would lack a replica for that long after every lost disk. |
+| Compare the snapshot's files with a third node's | Nodes flush and compact independently, so equal rows give different files |
+| No pauses under load | The pass would compete for the disk when clients send a failover's backlog to cold caches. A low thread priority does not limit disk reads. |
+| The receiver cannot be promoted while it waits | A failover could depend on it, and the comparison needs a primary |
+| Treat the receiver like an externally opened node, which no verdict counts | With five voters, one down and one damaged, the source and a third node would no longer be a majority, and the damaged node would stay in service |
+
+So a table that an idle group compares within 5 s is confirmed before its receiver serves. Of a larger one only the start is, and any bound that keeps the replica
+available leaves a remainder. The cost of the comparison under peak load was not measured.
+
+## What stays open
+
+It needs a defect of the node or its memory, a tool that was run on every voter, or one that also removes the record.
 A whole `tables/` of another group is [detected separately](bug-foreign-tables-are-served.md).
 Take two runs in which a node applies the same log. In the second its files change at time T, and keep valid
 checksums. No peer receives anything different before the node reads the changed range for a comparison. A client can read that range first,

@@ -39,6 +39,10 @@ then apply. A tool that appends to the MANIFEST (`reuse_manifest_on_open`, off b
 with all of its nodes (`OpenFindingsTest`). The real gap was an opened node that was absent when the finding was made, and so was not named. Now no opened node is overruled in an index with an
 open `no_majority`.
 
+**New members.** The primary refuses a new member, and a vote for one, while a `no_majority` is open. The test is in `Replica.changeMembership`, so it covers `node add`,
+`node replace` and the admin API. A sole voter drops the finding, because a recovery or a restore is the operator's choice of that copy, and its group must be filled again.
+A voter that has lost its disk still gets a snapshot, which [counts as a copy](bug-silent-damage-is-served.md#snapshots-and-new-primaries). `CopiedMajorityIT` has the refusal.
+
 **Tests.** `ExternalChangeTest.ignoresOpensWithoutWriteAfterCrashes` failed without the link. `ExternalChangeIT.repairsDamagedVoterIfEveryOtherWasOnlyOpened` replaces the expected failure in
 `RangeVerdictTest`, whose input stated that the four were suspect. The cases of `ExternalChangeTest` and `ExternalChangeIT` that need a suspect node with intact rows now delete an absent key instead of only opening.
 `RangeVerdictTest.overrulesNoDisputedNode` now has a finding that does not name the overruled nodes.

@@ -26,6 +26,7 @@ import io.quorate.node.admin.RecoveryEndpoints;
 import io.quorate.node.admin.TrafficMonitor;
 import io.quorate.node.check.CheckContext;
 import io.quorate.node.check.CheckService;
+import io.quorate.node.check.RewriteDelays;
 import io.quorate.node.disk.DiskManager;
 import io.quorate.node.disk.DiskMeter;
 import io.quorate.node.disk.WriteSizeEstimator;
@@ -86,6 +87,7 @@ public final class Node implements AutoCloseable {
     private final TransferPacer transferPacer = new TransferPacer(System.nanoTime());
     private final CompletableFuture<LocalBuilds> builds = new CompletableFuture<>();
     private final NodeOptions options;
+    private final RewriteDelays rewriteDelays = new RewriteDelays(System::nanoTime);
     private final DiskSpace diskSpace = new DiskSpace();
     private final DiskMeter diskMeter;
     private final DrainMarker drainMarker;
@@ -194,7 +196,9 @@ public final class Node implements AutoCloseable {
                         driver.getReplica(),
                         driver.getCommitService(),
                         network,
-                        events::record),
+                        events::record,
+                        () -> traffic.isIdle() && !migrations.isBuildRunning(),
+                        rewriteDelays),
                 driver.getTableRepair(),
                 options.getDataDirectory().root());
         checks.registerRoutes(routes, registry);
@@ -250,7 +254,8 @@ public final class Node implements AutoCloseable {
                         driver.getReplica(),
                         driver.getCommitService(),
                         driver.getMessenger(),
-                        events::record),
+                        events::record,
+                        rewriteDelays::isDelayed),
                 new MigrationService.LocalResources(
                         store,
                         applyLoop,

@@ -26,7 +26,9 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.extension.AfterAllCallback;
@@ -231,6 +233,15 @@ public final class ClusterFixture
                         .toList())));
     }
 
+    /** Three nodes need a zone each. */
+    private List<NodeConfig> selectNodes(GroupConfig group) {
+        Set<String> zones = new HashSet<>();
+        return group.nodes().stream()
+                .filter(node -> nodesPerGroup != 3 || zones.add(node.zone()))
+                .limit(nodesPerGroup)
+                .toList();
+    }
+
     @Override
     public void beforeAll(ExtensionContext context) throws IOException {
         sharedByClass = true;
@@ -265,7 +276,7 @@ public final class ClusterFixture
         Path directory = Files.createTempDirectory("quorate-test-");
         ClusterConfig config = createTopology(groupCount).createConfig(directory);
         ClusterFile.write(config.withGroups(config.groups().stream()
-                .map(group -> new GroupConfig(group.name(), group.nodes().subList(0, nodesPerGroup)))
+                .map(group -> new GroupConfig(group.name(), selectNodes(group)))
                 .toList()));
         if (nodeMemory != null) {
             Files.writeString(

@@ -8,6 +8,7 @@ import io.quorate.cluster.admin.NodeStatus;
  */
 public final class TrafficMonitor {
     private static final int BUSY_REQUESTS_PER_SECOND = 5_000;
+    private static final int IDLE_REQUESTS_PER_SECOND = 10;
 
     private final LatencyRecorder writes;
     private final LatencyRecorder reads;
@@ -28,7 +29,15 @@ public final class TrafficMonitor {
     }
 
     public boolean isBusy() {
-        return reads.getSample().ratePerSecond() + writes.getSample().ratePerSecond() > BUSY_REQUESTS_PER_SECOND;
+        return measureRequestsPerSecond() > BUSY_REQUESTS_PER_SECOND;
+    }
+
+    public boolean isIdle() {
+        return measureRequestsPerSecond() < IDLE_REQUESTS_PER_SECOND;
+    }
+
+    private double measureRequestsPerSecond() {
+        return reads.getSample().ratePerSecond() + writes.getSample().ratePerSecond();
     }
 
     NodeStatus.Traffic sampleTraffic() {

@@ -3,7 +3,6 @@ package io.quorate.node.check;
 import io.quorate.cluster.Deadline;
 import io.quorate.cluster.admin.check.CheckApi;
 import io.quorate.sql.CommitService;
-import io.quorate.store.catalog.Catalog;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
@@ -11,41 +10,35 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 
 /**
- * On the primary: repeats passes in a small share of one thread's time on each node, and without pauses while a repair
- * waits for one. One thread polls it.
+ * On the primary: repeats passes in a small share of one thread's time on each node. It makes no pauses while a repair
+ * waits for a pass, or while {@link CheckPacing} has a request for one and the group is idle. One thread polls it.
  */
 final class BackgroundCheck {
     /** Lets a new primary work off the writes of the failover. */
     private static final Duration START_DELAY = Duration.ofSeconds(10);
 
-    private static final Duration PASS_INTERVAL = Duration.ofMinutes(1);
     private static final Duration SAVE_INTERVAL = Duration.ofSeconds(30);
     private static final int UNPACED_STEPS_PER_POLL = 8;
-
-    /** A pause is this many times as long as the step before it. */
-    private static final int PAUSE_FACTOR = 49;
-
-    /** For the first range of each keyspace in the first pass, which finds the tables that are empty on a node. */
-    private static final int FIRST_RANGE_PAUSE_FACTOR = 4;
-
-    /** A step that waited for a slow node says nothing about its cost. */
-    private static final Duration MAX_CHARGED_TIME = Duration.ofMillis(400);
 
     private final CheckContext context;
     private final CheckRunner runner;
     private final RepairArbiter arbiter;
+    private final CheckPacing pacing;
     private final BuildPause buildPause;
     private FirstRangeScan firstRanges = new FirstRangeScan(System::nanoTime);
     private long epoch = CommitService.NO_EPOCH;
     private PassProgress progress = PassProgress.INITIAL;
 
-    /** The indexes at the last step or plan, which give the table of a keyspace that has been deleted since. */
-    private Map<Long, CheckedIndex> previousIndexes = Map.of();
-
     private Deadline nextStep = Deadline.after(START_DELAY);
     private Deadline nextSave = Deadline.after(SAVE_INTERVAL);
 
-    BackgroundCheck(CheckContext context, CheckRunner runner, RepairArbiter arbiter, BooleanSupplier isBuildRunning) {
+    BackgroundCheck(
+            CheckContext context,
+            CheckRunner runner,
+            RepairArbiter arbiter,
+            CheckPacing pacing,
+            BooleanSupplier isBuildRunning) {
+        this.pacing = pacing;
         this.context = context;
         this.runner = runner;
         this.arbiter = arbiter;
@@ -62,18 +55,21 @@ final class BackgroundCheck {
         if (writableEpoch != epoch) {
             epoch = writableEpoch;
             progress = CheckState.readState(context.store()).progress();
-            previousIndexes = CheckedIndex.listIndexes(context.store().getCatalog());
+            pacing.requestPass(context.store().getAppliedIndex());
             firstRanges = new FirstRangeScan(System::nanoTime);
             nextStep = Deadline.after(START_DELAY);
         }
+        runner.endDisputeOfSoleVoter();
         Map<String, Long> requiredIndexes = listRequiredIndexes();
         if (!requiredIndexes.isEmpty() && runUnpacedSteps(requiredIndexes)) {
             return;
         }
         // A pass also stalls if the nodes that a repair lets decide have left the group.
         runner.advanceReference();
-        if (requiredIndexes.isEmpty() && nextStep.isExpired() && !isPaused) {
-            runPacedStep();
+        if (requiredIndexes.isEmpty() && !isPaused) {
+            for (int stepCount = 0; stepCount < UNPACED_STEPS_PER_POLL && nextStep.isExpired(); stepCount++) {
+                runPacedStep();
+            }
         }
     }
 
@@ -115,30 +111,29 @@ final class BackgroundCheck {
         if (progress.pass().isFinished()) {
             return;
         }
-        int pauseFactor = progress.completedPassCount() == 0
-                        && progress.pass().positions().getFirst().startKey().isEmpty()
-                ? FIRST_RANGE_PAUSE_FACTOR
-                : PAUSE_FACTOR;
+        PassProgress before = progress;
         long startNanos = System.nanoTime();
         if (!firstRanges.tryRunStep(
                 progress.pass(),
                 runner::planPass,
-                positions -> runner.runStep(new CheckApi.StepRequest(positions, false), Set.of()))) {
+                positions ->
+                        runner.runStep(new CheckApi.StepRequest(positions, false), Set.of(), RewritePolicy.SKIP))) {
             runStep(Set.of());
         }
-        long chargedNanos = Math.min(System.nanoTime() - startNanos, MAX_CHARGED_TIME.toNanos());
-        nextStep = Deadline.after(
-                progress.pass().isFinished() ? PASS_INTERVAL : Duration.ofNanos(chargedNanos * pauseFactor));
+        nextStep = Deadline.after(pacing.computePause(
+                before, progress, Duration.ofNanos(System.nanoTime() - startNanos), runner.wasGroupIdle()));
     }
 
     private void startPass() {
         long logIndex = context.store().getAppliedIndex();
-        previousIndexes = CheckedIndex.listIndexes(context.store().getCatalog());
         progress = progress.startPass(runner.planPass(), logIndex, context.listMembers(_ -> true));
     }
 
     private CheckApi.StepResult runStep(Set<String> requiredNodes) {
-        CheckApi.StepResult result = runner.runStep(catalog -> prepareStep(catalog, requiredNodes), requiredNodes);
+        CheckApi.StepResult result = runner.runStep(
+                new CheckApi.StepRequest(progress.pass().listNextPositions(), false),
+                requiredNodes,
+                requiredNodes.isEmpty() ? RewritePolicy.SKIP : RewritePolicy.RESTART_AND_DELAY);
         // The rows of a rewritten table are in keyspaces that this pass does not read.
         PassProgress next = (result.keyspaceSkipped() ? progress.discardCoverage() : progress)
                 .excludeUnquarantined(result, arbiter::fetchDamage)
@@ -149,15 +144,5 @@ final class BackgroundCheck {
         }
         progress = next;
         return result;
-    }
-
-    private CheckApi.StepRequest prepareStep(Catalog catalog, Set<String> requiredNodes) {
-        Map<Long, CheckedIndex> indexes = CheckedIndex.listIndexes(catalog);
-        // A paced pass would never end if one large table were rewritten more often than it is compared.
-        if (!requiredNodes.isEmpty()) {
-            progress = progress.replaceDeletedKeyspaces(previousIndexes, indexes);
-        }
-        previousIndexes = indexes;
-        return new CheckApi.StepRequest(progress.pass().listNextPositions(), false);
     }
 }

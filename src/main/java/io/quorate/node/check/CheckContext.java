@@ -9,18 +9,25 @@ import io.quorate.store.Store;
 import java.time.Instant;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
-/** The parts of a node that the consistency check uses. */
+/**
+ * The parts of a node that the consistency check uses.
+ *
+ * @param isIdle whether the node serves almost no requests and builds no shadow table
+ */
 public record CheckContext(
         String group,
         Store store,
         Replica replica,
         CommitService commits,
         PeerNetwork network,
-        Consumer<GroupEvent> eventRecorder) {
+        Consumer<GroupEvent> eventRecorder,
+        BooleanSupplier isIdle,
+        RewriteDelays rewriteDelays) {
     String getNodeName() {
         return replica.getNodeId().name();
     }

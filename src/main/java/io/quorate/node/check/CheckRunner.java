@@ -10,7 +10,6 @@ import io.quorate.replication.Member;
 import io.quorate.replication.ReplicationStatus;
 import io.quorate.sql.CommitService;
 import io.quorate.store.ReadView;
-import io.quorate.store.catalog.Catalog;
 import io.quorate.store.payload.CheckEntry;
 import java.time.Duration;
 import java.util.Map;
@@ -20,7 +19,6 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -41,6 +39,8 @@ final class CheckRunner {
     /** Fair, so that concurrent passes take turns. */
     private final ReentrantLock lock = new ReentrantLock(true);
 
+    private volatile boolean wasGroupIdle;
+
     CheckRunner(CheckContext context, DigestServer server, RepairArbiter arbiter, ExternalOpenGuard externalOpenGuard) {
         this.context = context;
         this.server = server;
@@ -51,17 +51,17 @@ final class CheckRunner {
     CheckApi.Plan planPass() {
         requireEpoch();
         long logIndex = context.store().getAppliedIndex();
-        return new CheckApi.Plan(CheckedIndex.listIndexes(context.store().getCatalog()).keySet().stream()
-                .map(keyspaceId -> new ScanPosition(keyspaceId, "", logIndex, Set.of()))
+        return new CheckApi.Plan(CheckedIndex.listIndexes(context.store().getCatalog()).values().stream()
+                .map(index -> ScanPosition.ofStart(index.keyspaceId(), index.tableId(), logIndex))
                 .toList());
     }
 
-    CheckApi.StepResult runStep(CheckApi.StepRequest request, Set<String> requiredNodes) {
-        return runStep(_ -> request, requiredNodes);
+    /** Returns whether every node that took part in the last step was {@linkplain CheckContext#isIdle idle}. */
+    boolean wasGroupIdle() {
+        return wasGroupIdle;
     }
 
-    /** {@code requestFactory} gets the catalog of the step's log index, on the calling thread. */
-    CheckApi.StepResult runStep(Function<Catalog, CheckApi.StepRequest> requestFactory, Set<String> requiredNodes) {
+    CheckApi.StepResult runStep(CheckApi.StepRequest request, Set<String> requiredNodes, RewritePolicy policy) {
         lock.lock();
         try {
             long epoch = requireEpoch();
@@ -72,15 +72,17 @@ final class CheckRunner {
             CheckState state = CheckState.readState(context.store());
             CheckStep step = new CheckStep(
                     context, server, externalOpenGuard, viewId, view.getAppliedIndex(), state, requiredNodes);
-            Catalog catalog = view.getCatalog();
-            CheckApi.StepResult result =
-                    step.compareRanges(requestFactory.apply(catalog), catalog, listUnreachableNodes());
+            CheckApi.StepResult result = step.compareRanges(request, policy, view.getCatalog(), listUnreachableNodes());
+            if (policy == RewritePolicy.RESTART_AND_DELAY
+                    && (!result.ranges().isEmpty() || result.remaining().isEmpty())) {
+                context.rewriteDelays().recordStep(request.positions(), result.remaining());
+            }
             Map<String, String> quarantineReasons = step.decideQuarantines(arbiter::fetchDamage);
             if (!step.getOpenFindings().equals(state.openFindings())) {
                 commitState(epoch, state.withFindings(step.getOpenFindings()));
                 reportNewFindings(state.openFindings(), step.getOpenFindings());
             }
-            step.finishStep(quarantineReasons);
+            wasGroupIdle = step.finishStep(quarantineReasons);
             return result;
         } finally {
             lock.unlock();
@@ -156,6 +158,18 @@ final class CheckRunner {
                 arbiter::fetchDamage);
         if (!reference.equals(next)) {
             updateState(current -> reference.equals(current.reference()) ? current.withReference(next) : current);
+        }
+    }
+
+    /** A sole voter, as after a recovery or a restore, holds the only copy, whatever its former peers held. */
+    void endDisputeOfSoleVoter() {
+        if (context.listMembers(Member::voter).size() == 1
+                && CheckState.readState(context.store())
+                        .openFindings()
+                        .findNoMajority()
+                        .isPresent()) {
+            updateState(state -> state.withFindings(
+                    state.openFindings().removeFindings(finding -> finding.kind() == Finding.Kind.NO_MAJORITY)));
         }
     }
 

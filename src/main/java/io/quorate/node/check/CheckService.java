@@ -8,6 +8,7 @@ import io.quorate.cluster.admin.check.CheckApi;
 import io.quorate.cluster.http.GaugeSet;
 import io.quorate.cluster.http.HttpRoutes;
 import io.quorate.node.replica.TableRepair;
+import io.quorate.replication.Member;
 import io.quorate.sql.CommitService;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Starts a node's part in the consistency check, and exposes its endpoints, alerts and metrics. */
 public final class CheckService implements AutoCloseable {
@@ -28,35 +30,48 @@ public final class CheckService implements AutoCloseable {
     private final DigestServer digestServer;
     private final CheckRunner runner;
     private final RepairStarter repairStarter;
+    private final CheckPacing pacing = new CheckPacing();
+    private final SnapshotGuard snapshotGuard;
     private final List<PeriodicTask> tasks = new ArrayList<>();
 
     /** Must precede the start of replication. */
     public CheckService(CheckContext context, TableRepair repair, Path dataDirectory) {
         this.context = context;
-        damageMonitor = new DamageMonitor(context, repair, new QuarantineFiles(dataDirectory));
+        SnapshotMarker snapshotMarker =
+                new SnapshotMarker(dataDirectory, context.store().getAppliedIndex());
+        damageMonitor = new DamageMonitor(context, repair, new QuarantineFiles(dataDirectory), snapshotMarker);
         digestServer = new DigestServer(context, damageMonitor);
         runner = new CheckRunner(
                 context, digestServer, damageMonitor.getArbiter(), damageMonitor.getExternalOpenGuard());
         repairStarter = new RepairStarter(context, runner, damageMonitor);
+        snapshotGuard = new SnapshotGuard(
+                context,
+                repair,
+                runner,
+                snapshotMarker,
+                () -> pacing.requestPass(context.store().getAppliedIndex()));
+        repair.setAdmissionCheck(this::findAdmissionObstacle);
     }
 
     /** The background check pauses for a limited time while {@code isBuildRunning}. */
     public void startTasks(BooleanSupplier isBuildRunning) {
         tasks.add(PeriodicTask.start("repair the tables", POLL_INTERVAL, damageMonitor::pollDamage));
+        tasks.add(PeriodicTask.start("compare a snapshot", POLL_INTERVAL, snapshotGuard::pollComparison));
         tasks.add(PeriodicTask.start("verify the tables", VERIFICATION_INTERVAL, damageMonitor::pollReadErrors));
         tasks.add(PeriodicTask.start(
                 "notify uncompared nodes", NOTIFICATION_INTERVAL, repairStarter::notifyUncomparedNodes));
         tasks.add(PeriodicTask.start(
                 "check consistency",
                 POLL_INTERVAL,
-                new BackgroundCheck(context, runner, damageMonitor.getArbiter(), isBuildRunning)::runDueSteps));
+                new BackgroundCheck(context, runner, damageMonitor.getArbiter(), pacing, isBuildRunning)::runDueSteps));
     }
 
     public void registerRoutes(HttpRoutes routes, PrometheusRegistry registry) {
         routes.addEndpoint(CheckApi.PLAN, _ -> runner.planPass());
         routes.addAction(CheckApi.VERIFY_FILES, _ -> context.store().verifyFiles());
         routes.addAction(CheckApi.VERIFY_SOURCE, _ -> repairStarter.verifySource());
-        routes.addEndpoint(CheckApi.STEP, request -> runner.runStep(request, Set.of()));
+        routes.addEndpoint(
+                CheckApi.STEP, request -> runner.runStep(request, Set.of(), RewritePolicy.RESTART_AND_DELAY));
         routes.addAction(CheckApi.REPAIR, request -> repairStarter.chooseCopy(request.source()));
         registry.register(new GaugeSet<CheckState>(
                         () -> List.of(CheckState.readState(context.store())),
@@ -82,6 +97,20 @@ public final class CheckService implements AutoCloseable {
     /** Runs {@code recovery}, which makes this node the only member. Blocks. */
     public void runRecovery(Runnable recovery) {
         damageMonitor.runRecovery(recovery);
+    }
+
+    /** A new voter would copy one side of a dispute, and could so decide it. */
+    private @Nullable String findAdmissionObstacle() {
+        if (context.listMembers(Member::voter).size() == 1) {
+            return null;
+        }
+        return CheckState.readState(context.store())
+                .openFindings()
+                .findNoMajority()
+                .map(finding ->
+                        "%s; start the missing nodes and run 'quorate group check %s', or choose the right copy with 'quorate group repair %2$s --from NODE'"
+                                .formatted(finding.formatDescription(), context.group()))
+                .orElse(null);
     }
 
     /** Returns whether a member may copy this node's tables, unless they are damaged. Blocks. */

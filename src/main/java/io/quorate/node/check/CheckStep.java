@@ -1,5 +1,6 @@
 package io.quorate.node.check;
 
+import static io.quorate.node.check.ExternalOpenGuard.selectNodes;
 import static java.util.Objects.requireNonNull;
 
 import io.quorate.cluster.Deadline;
@@ -75,11 +76,15 @@ final class CheckStep {
     }
 
     /** {@code catalog} is that of the entry's index. No request waits for {@code unreachableNodes}. */
-    CheckApi.StepResult compareRanges(CheckApi.StepRequest request, Catalog catalog, Set<String> unreachableNodes) {
+    CheckApi.StepResult compareRanges(
+            CheckApi.StepRequest request, RewritePolicy policy, Catalog catalog, Set<String> unreachableNodes) {
         respondingNodes.removeAll(unreachableNodes);
         Map<Long, CheckedIndex> indexes = CheckedIndex.listIndexes(catalog);
         openFindings = openFindings.removeFindings(finding -> Collections.disjoint(finding.nodes(), members));
-        Queue<ScanPosition> positions = new ArrayDeque<>(request.positions());
+        Queue<ScanPosition> positions = new ArrayDeque<>(
+                policy == RewritePolicy.SKIP
+                        ? request.positions()
+                        : CheckedIndex.replaceDeletedKeyspaces(request.positions(), indexes));
         boolean keyspaceSkipped = positions.removeIf(position -> !indexes.containsKey(position.keyspaceId()));
         Deadline deadline = null;
         while (!isInterrupted && !positions.isEmpty() && (deadline == null || !deadline.isExpired())) {
@@ -114,17 +119,18 @@ final class CheckStep {
         return decision.reasons();
     }
 
-    /** Closes the nodes' views, and quarantines the nodes in {@code differences}. */
-    void finishStep(Map<String, String> differences) {
+    /** Closes the nodes' views, and quarantines the nodes in {@code differences}. Returns whether all of them are idle. */
+    boolean finishStep(Map<String, String> differences) {
         respondingNodes.addAll(differences.keySet());
-        service.callNodes(
+        Map<String, DigestServer.Response> responses = service.callNodes(
                 respondingNodes, new DigestServer.Request(viewId, logIndex, null, differences), RESPONSE_TIMEOUT);
+        return !responses.isEmpty() && responses.values().stream().allMatch(DigestServer.Response::idle);
     }
 
     private Optional<ScanPosition> advancePosition(ScanPosition position, CheckedIndex index, boolean exhaustive) {
         // A sample could miss an open finding, and says little about a small table.
         boolean looksUpAll =
-                exhaustive || position.startKey().isEmpty() || openFindings.hasIndexMismatch(position.keyspaceId());
+                exhaustive || position.isAtFirstRange() || openFindings.hasIndexMismatch(position.keyspaceId());
         RangeQuery query =
                 new RangeQuery(index.tableId(), index.indexNumber(), position.startKey(), null, looksUpAll, false);
         SortedMap<String, RangeDigest> digests = fetchDigests(query);
@@ -143,8 +149,7 @@ final class CheckStep {
         Set<String> missedNodes = new TreeSet<>(members);
         missedNodes.removeAll(range.confirmedNodes().isEmpty() ? Set.of() : digests.keySet());
         missedNodes.addAll(position.missedNodes());
-        ScanPosition next = new ScanPosition(
-                position.keyspaceId(), Objects.requireNonNullElse(nextKey, ""), position.firstLogIndex(), missedNodes);
+        ScanPosition next = position.advanceTo(Objects.requireNonNullElse(nextKey, ""), missedNodes);
         if (nextKey != null) {
             return Optional.of(next);
         }
@@ -152,20 +157,29 @@ final class CheckStep {
         return Optional.empty();
     }
 
-    /** Removes from {@code digests} the nodes that fail to report whether another program has opened them. */
+    /** Removes from {@code digests} the nodes that fail to report the origin of their tables. */
     private RangeVerdict computeVerdict(CheckedIndex index, Map<String, RangeDigest> digests) {
         String reference = RangeVerdict.selectReference(digests, state.getReferenceNode(), corruptNodes);
-        // A program may have made the same change on a majority.
-        Set<String> openedNodes = reference == null && !RangeVerdict.isUnanimous(digests)
-                ? externalOpenGuard.fetchOpenedNodes(digests.keySet(), digests::remove)
-                : Set.of();
+        // A program or a snapshot may have given a majority the same damage.
+        Map<String, ExternalOpenGuard.Response> origins = Map.of();
+        if (reference == null && !RangeVerdict.isUnanimous(digests)) {
+            origins = externalOpenGuard.fetchOrigins(digests.keySet());
+            digests.keySet().retainAll(origins.keySet());
+        }
+        Set<String> openedNodes = selectNodes(origins, ExternalOpenGuard.Response::uncompared);
         // A majority that has formed since a NO_MAJORITY finding may consist of snapshots of the damaged copy. That
         // finding does not name the nodes that were absent.
         Predicate<String> isDisputed =
                 node -> openedNodes.contains(node) && openFindings.hasNoMajority(index.keyspaceId());
         return RangeVerdict.compareDigests(
                         digests, voters, openedNodes, reference, state.getPendingNodes(), index.isPrimaryKey())
-                .requireConfirmation(isDisputed, digests, state.getPendingNodes());
+                .requireConfirmation(isDisputed, digests, state.getPendingNodes())
+                .requireIndependentMajority(
+                        voters,
+                        selectNodes(origins, ExternalOpenGuard.Response::unconfirmedCopy),
+                        selectNodes(origins, ExternalOpenGuard.Response::damaged),
+                        digests,
+                        state.getPendingNodes());
     }
 
     private CheckApi.RangeResult evaluateRange(CheckedIndex index, SortedMap<String, RangeDigest> digests) {

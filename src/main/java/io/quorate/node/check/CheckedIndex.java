@@ -1,9 +1,11 @@
 package io.quorate.node.check;
 
+import io.quorate.cluster.admin.check.ScanPosition;
 import io.quorate.store.catalog.Catalog;
 import io.quorate.store.check.MetadataDigester;
 import io.quorate.store.check.TableIndex;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /** What a pass compares: an index of a table, where number 0 is the primary key, or {@link #METADATA}. */
@@ -25,6 +27,26 @@ record CheckedIndex(long keyspaceId, long tableId, int indexNumber, String table
                                 index.getTableName(),
                                 index.getIndexName())));
         return indexes;
+    }
+
+    /**
+     * Replaces each position whose keyspace is not in {@code indexes} with the later keyspaces of its table, which hold the
+     * rewritten rows. A dropped or truncated table has none, because {@code TRUNCATE} assigns a new table id. A position
+     * without a table id stays.
+     */
+    static List<ScanPosition> replaceDeletedKeyspaces(List<ScanPosition> positions, Map<Long, CheckedIndex> indexes) {
+        Map<Long, ScanPosition> replaced = new LinkedHashMap<>();
+        for (ScanPosition position : positions) {
+            if (position.tableId() == 0 || indexes.containsKey(position.keyspaceId())) {
+                replaced.put(position.keyspaceId(), position);
+            } else {
+                indexes.values().stream()
+                        .filter(index ->
+                                index.tableId == position.tableId() && index.keyspaceId > position.keyspaceId())
+                        .forEach(index -> replaced.putIfAbsent(index.keyspaceId, position.restartIn(index.keyspaceId)));
+            }
+        }
+        return List.copyOf(replaced.values());
     }
 
     boolean isPrimaryKey() {

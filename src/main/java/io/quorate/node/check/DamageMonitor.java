@@ -59,7 +59,7 @@ final class DamageMonitor {
     private Deadline nextVerification = Deadline.after(Duration.ZERO);
 
     /** Must precede the start of replication, so that a quarantined node never serves. */
-    DamageMonitor(CheckContext context, TableRepair repair, QuarantineFiles files) {
+    DamageMonitor(CheckContext context, TableRepair repair, QuarantineFiles files, SnapshotMarker snapshotMarker) {
         this.context = context;
         this.repair = repair;
         this.files = files;
@@ -85,7 +85,7 @@ final class DamageMonitor {
                 .filter(state -> state.isUncompared(context.getNodeName()))
                 .isPresent();
         comparisonGuard = new PendingComparisonGuard(context.store(), isListedAtStart, this::isListed);
-        externalOpenGuard = new ExternalOpenGuard(context, arbiter);
+        externalOpenGuard = new ExternalOpenGuard(context, arbiter, snapshotMarker);
         repair.setSuspensionCheck(this::findGuardReason);
     }
 

@@ -34,8 +34,8 @@ final class DigestServer implements AutoCloseable {
      */
     record Request(long viewId, long logIndex, @Nullable RangeQuery query, Map<String, String> differences) {}
 
-    /** Has no {@code digest} if the node lacks the view or cannot read the range. */
-    record Response(@Nullable RangeDigest digest, boolean corrupt) {}
+    /** Has no {@code digest} if the node lacks the view or cannot read the range. Only the end of a step reports {@code idle}. */
+    record Response(@Nullable RangeDigest digest, boolean corrupt, boolean idle) {}
 
     private final CheckContext context;
     private final DamageMonitor damageMonitor;
@@ -93,7 +93,7 @@ final class DigestServer implements AutoCloseable {
         }
         RetainedView retained = findView(request);
         if (retained == null || !retainedView.compareAndSet(retained, null)) {
-            return new Response(null, false);
+            return new Response(null, false, false);
         }
         try {
             if (query != null) {
@@ -103,7 +103,7 @@ final class DigestServer implements AutoCloseable {
             if (difference != null) {
                 damageMonitor.recordDifference(retained.view(), difference);
             }
-            return new Response(null, false);
+            return new Response(null, false, context.isIdle().getAsBoolean());
         } finally {
             if (query == null || !retainedView.compareAndSet(null, retained)) {
                 closeView(retained);
@@ -123,10 +123,10 @@ final class DigestServer implements AutoCloseable {
 
     private static Response digestRange(ReadView view, RangeQuery query) {
         try {
-            return new Response(RangeDigester.digestRange(view, query), false);
+            return new Response(RangeDigester.digestRange(view, query), false, false);
         } catch (RuntimeException e) {
             LOG.error("the consistency check cannot read {}: {}", query, OperationException.describeCause(e));
-            return new Response(null, e instanceof StoreException failure && failure.isDamage());
+            return new Response(null, e instanceof StoreException failure && failure.isDamage(), false);
         }
     }
 

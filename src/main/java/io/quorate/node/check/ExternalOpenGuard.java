@@ -4,12 +4,11 @@ import io.quorate.replication.Member;
 import io.quorate.replication.NodeId;
 import io.quorate.sql.CommitService;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,8 +21,14 @@ final class ExternalOpenGuard {
     private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(2);
     private static final long NO_INDEX = -1;
 
-    /** {@code startIndex} is the least start index for the sender, or {@code NO_INDEX} except from the primary. */
-    record Response(boolean uncompared, long startIndex) {}
+    /**
+     * What is known about the origin of a node's tables.
+     *
+     * @param uncompared whether another program may have changed them since their last comparison
+     * @param startIndex the least start index for the sender, or {@code NO_INDEX} except from the primary
+     * @param unconfirmedCopy see {@link SnapshotMarker}
+     */
+    record Response(boolean uncompared, long startIndex, boolean unconfirmedCopy, boolean damaged) {}
 
     private final CheckContext context;
     private final RepairArbiter arbiter;
@@ -39,7 +44,7 @@ final class ExternalOpenGuard {
     private long initialLogIndex = NO_INDEX;
 
     /** Must precede the start of replication. */
-    ExternalOpenGuard(CheckContext context, RepairArbiter arbiter) {
+    ExternalOpenGuard(CheckContext context, RepairArbiter arbiter, SnapshotMarker snapshotMarker) {
         this.context = context;
         this.arbiter = arbiter;
         isUncompared = context.store().wasOpenedExternally();
@@ -49,7 +54,11 @@ final class ExternalOpenGuard {
                 Boolean.class,
                 Response.class,
                 Thread::startVirtualThread,
-                (peer, _) -> new Response(isUncompared, computeStartIndex(peer.name())));
+                (peer, _) -> new Response(
+                        isUncompared,
+                        computeStartIndex(peer.name()),
+                        snapshotMarker.isUnconfirmed(),
+                        context.store().isDamaged()));
         if (isUncompared) {
             LOG.warn("this node does not serve: {}", REASON);
         }
@@ -82,24 +91,20 @@ final class ExternalOpenGuard {
         }
         if (isActive() && context.replica().getRoleState().primary() == null) {
             Set<String> voters = context.listMembers(Member::voter);
-            isEveryVoterUncompared =
-                    !voters.isEmpty() && fetchOpenedNodes(voters, _ -> {}).equals(voters);
+            isEveryVoterUncompared = !voters.isEmpty()
+                    && selectNodes(fetchOrigins(voters), Response::uncompared).equals(voters);
         }
     }
 
-    /** Returns those of {@code nodes} that report an open by another program and no comparison since. Blocks. */
-    Set<String> fetchOpenedNodes(Set<String> nodes, Consumer<String> failureListener) {
-        Set<String> openedNodes = new TreeSet<>();
-        Map<String, Response> responses = service.callNodesWithRetry(nodes, true, RESPONSE_TIMEOUT);
-        for (String node : List.copyOf(nodes)) {
-            Response response = responses.get(node);
-            if (response == null) {
-                failureListener.accept(node);
-            } else if (response.uncompared()) {
-                openedNodes.add(node);
-            }
-        }
-        return openedNodes;
+    /** Returns the responses of those of {@code nodes} that answer. Blocks. */
+    Map<String, Response> fetchOrigins(Set<String> nodes) {
+        return service.callNodesWithRetry(nodes, true, RESPONSE_TIMEOUT);
+    }
+
+    static Set<String> selectNodes(Map<String, Response> origins, Predicate<Response> condition) {
+        Set<String> nodes = new TreeSet<>(origins.keySet());
+        nodes.removeIf(node -> !condition.test(origins.get(node)));
+        return nodes;
     }
 
     /** Asks the primary, because an old or lost log ends before passes that catch-up will replay. */

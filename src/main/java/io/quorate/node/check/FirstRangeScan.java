@@ -32,7 +32,7 @@ final class FirstRangeScan {
             CheckPass pass,
             Supplier<CheckApi.Plan> planner,
             Function<List<ScanPosition>, CheckApi.StepResult> stepRunner) {
-        if (isAtFirstRange(pass.positions().getFirst())) {
+        if (pass.positions().getFirst().isAtFirstRange()) {
             scan = new CheckPass(List.of());
             postponeScan();
         } else if (scan.isFinished() && nanoClock.getAsLong() - nextStartNanos >= 0) {
@@ -41,7 +41,7 @@ final class FirstRangeScan {
         hasRunLastStep = !hasRunLastStep && !scan.isFinished();
         if (hasRunLastStep) {
             scan = scan.advancePositions(stepRunner.apply(scan.listNextPositions()).remaining().stream()
-                    .filter(FirstRangeScan::isAtFirstRange)
+                    .filter(ScanPosition::isAtFirstRange)
                     .toList());
             postponeScan();
         }
@@ -50,9 +50,5 @@ final class FirstRangeScan {
 
     private void postponeScan() {
         nextStartNanos = nanoClock.getAsLong() + INTERVAL.toNanos();
-    }
-
-    private static boolean isAtFirstRange(ScanPosition position) {
-        return position.startKey().isEmpty();
     }
 }

@@ -5,6 +5,7 @@ import io.quorate.cluster.admin.check.ScanPosition;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -60,6 +61,12 @@ record OpenFindings(List<Finding> findings) {
         return findings.stream()
                 .anyMatch(
                         finding -> finding.keyspaceId() == keyspaceId && finding.kind() == Finding.Kind.INDEX_MISMATCH);
+    }
+
+    Optional<Finding> findNoMajority() {
+        return findings.stream()
+                .filter(finding -> finding.kind() == Finding.Kind.NO_MAJORITY)
+                .findFirst();
     }
 
     boolean hasNoMajority(long keyspaceId) {

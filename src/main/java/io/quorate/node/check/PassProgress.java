@@ -3,9 +3,6 @@ package io.quorate.node.check;
 import io.quorate.cluster.admin.check.CheckApi;
 import io.quorate.cluster.admin.check.CheckPass;
 import io.quorate.cluster.admin.check.Finding;
-import io.quorate.cluster.admin.check.ScanPosition;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -30,35 +27,6 @@ record PassProgress(
 
     PassProgress startPass(CheckApi.Plan plan, long logIndex, Set<String> members) {
         return new PassProgress(completedPassCount, new CheckPass(plan.positions()), logIndex, members, coveredIndexes);
-    }
-
-    /**
-     * Replaces each position whose keyspace is only in {@code previousIndexes} with the present keyspaces of its table,
-     * which hold the rewritten rows. A dropped or truncated table has none, because {@code TRUNCATE} assigns a new table
-     * id. A position that is in neither map stays, so that its step reports a skipped keyspace.
-     */
-    PassProgress replaceDeletedKeyspaces(Map<Long, CheckedIndex> previousIndexes, Map<Long, CheckedIndex> indexes) {
-        Map<Long, ScanPosition> positions = new LinkedHashMap<>();
-        Set<Long> tableIds = new HashSet<>();
-        for (ScanPosition position : pass.positions()) {
-            CheckedIndex previous = previousIndexes.get(position.keyspaceId());
-            if (previous == null || indexes.containsKey(position.keyspaceId())) {
-                positions.put(position.keyspaceId(), position);
-            } else {
-                tableIds.add(previous.tableId());
-            }
-        }
-        indexes.forEach((keyspaceId, index) -> {
-            if (tableIds.contains(index.tableId())) {
-                positions.putIfAbsent(keyspaceId, new ScanPosition(keyspaceId, "", startIndex, Set.of()));
-            }
-        });
-        return new PassProgress(
-                completedPassCount,
-                new CheckPass(List.copyOf(positions.values())),
-                startIndex,
-                coveredNodes,
-                coveredIndexes);
     }
 
     /** Returns this progress with a current pass that covers no node. */

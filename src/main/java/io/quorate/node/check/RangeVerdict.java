@@ -111,6 +111,29 @@ record RangeVerdict(Set<String> confirmedNodes, Map<Finding.Kind, List<String>> 
                 : new RangeVerdict(Set.of(), Map.of(Finding.Kind.NO_MAJORITY, nodes));
     }
 
+    /**
+     * Returns {@code NO_MAJORITY} if one voter and {@code copies} of it would overrule another voter, else this. A snapshot
+     * that no third node has confirmed is no evidence for its source.
+     *
+     * @param damagedNodes the nodes that are already known to be damaged
+     */
+    RangeVerdict requireIndependentMajority(
+            Set<String> voters,
+            Set<String> copies,
+            Set<String> damagedNodes,
+            Map<String, RangeDigest> digests,
+            Set<String> pendingNodes) {
+        Set<String> originals = new TreeSet<>(voters);
+        originals.removeAll(copies);
+        boolean dependsOnCopies = !Collections.disjoint(confirmedNodes, copies)
+                && originals.size() > 1
+                && originals.stream().filter(confirmedNodes::contains).count() <= 1;
+        return requireConfirmation(
+                node -> dependsOnCopies && originals.contains(node) && !damagedNodes.contains(node),
+                digests,
+                pendingNodes);
+    }
+
     private static List<String> listNodesExcept(Map<String, RangeDigest> digests, Set<String> excludedNodes) {
         return digests.keySet().stream()
                 .filter(node -> !excludedNodes.contains(node))

@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +53,8 @@ final class MigrationDriver {
             ReportExchange reports,
             LocalBuilds builds,
             Supplier<SqlEngine> engine,
-            Runnable stepRequester) {}
+            Runnable stepRequester,
+            LongPredicate isRewriteDelayed) {}
 
     private final Services services;
     private final long epoch;
@@ -164,8 +166,11 @@ final class MigrationDriver {
     }
 
     private void cutOverOrWait(Migration migration, List<String> leftOutNodes) {
-        String reason =
-                cutOverGuard.findWaitReason(leftOutNodes, services.reports().getServedIndexes());
+        MigrationPlan plan = ((Stage.Running) migration.stage()).plan();
+        String reason = plan.getMethod() == MigrationPlan.Method.REWRITE
+                        && services.isRewriteDelayed().test(plan.source().id())
+                ? "a consistency check, backup or repair is comparing the table again after its previous rewrite"
+                : cutOverGuard.findWaitReason(leftOutNodes, services.reports().getServedIndexes());
         if (reason != null) {
             waitReason = reason;
             controller.onStepEnded(false, System.nanoTime());

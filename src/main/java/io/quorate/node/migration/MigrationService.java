@@ -27,6 +27,7 @@ import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,13 +39,14 @@ import org.slf4j.LoggerFactory;
 public final class MigrationService implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(MigrationService.class);
 
-    /** The node's access to its group. */
+    /** The node's access to its group. {@code isRewriteDelayed} tests whether a consistency check needs a table id's layout. */
     public record GroupAccess(
             String name,
             Replica replica,
             CommitService commitService,
             PeerMessenger messenger,
-            Consumer<GroupEvent> eventRecorder) {}
+            Consumer<GroupEvent> eventRecorder,
+            LongPredicate isRewriteDelayed) {}
 
     /** The node's resources for builds; {@code directory} is on the file system of the store. */
     public record LocalResources(
@@ -93,7 +95,8 @@ public final class MigrationService implements AutoCloseable {
                 reports,
                 builds,
                 engine,
-                scheduler::requestStep));
+                scheduler::requestStep,
+                group.isRewriteDelayed()));
         RolloutFences fences = new RolloutFences(storedMigrations, committer, group.replica());
         MigrationDescriber describer =
                 new MigrationDescriber(group.name(), migrations, reports, drivers, planner, fences);

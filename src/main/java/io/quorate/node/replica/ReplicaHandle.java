@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,7 @@ final class ReplicaHandle implements Replica, FaultInjection {
     private final PeerTransport transport;
     private final ReplicationDriver.Dependencies dependencies;
     private volatile long applyDelayNanos;
+    private volatile Supplier<@Nullable String> admissionCheck = () -> null;
 
     ReplicaHandle(
             ReplicationProtocol protocol,
@@ -124,7 +126,20 @@ final class ReplicaHandle implements Replica, FaultInjection {
 
     @Override
     public CompletableFuture<OperationResult> changeMembership(MembershipChange change) {
-        return callProtocol(callback -> protocol.changeMembership(change, callback));
+        boolean isAdmission = switch (change) {
+            case MembershipChange.AddNonVoter _, MembershipChange.GrantVote _ ->
+                !getMembership().isVoter(change.id());
+            case MembershipChange.Remove _ -> false;
+        };
+        String obstacle = isAdmission ? admissionCheck.get() : null;
+        return obstacle == null
+                ? callProtocol(callback -> protocol.changeMembership(change, callback))
+                : CompletableFuture.completedFuture(
+                        OperationResult.ofRefusal("cannot add node %s: %s".formatted(change.id(), obstacle)));
+    }
+
+    void setAdmissionCheck(Supplier<@Nullable String> check) {
+        admissionCheck = check;
     }
 
     @Override

@@ -110,9 +110,9 @@ public final class ReplicationDriver implements AutoCloseable {
         commits = new CommitPipeline(protocol, executor, state, feeder, replies, System::nanoTime, commitClock);
         commits.setLogBacklogCheck(log::isBacklogFull);
         handle = new ReplicaHandle(protocol, executor, state, feeder, transport, dependencies);
-        tableRepair = new TableRepair(dependencies.store(), dependencies.snapshots(), handle);
+        tableRepair = new TableRepair(dependencies.store(), dependencies.snapshots(), handle, state);
         commits.setClosedEpochCheck(tableRepair::isEpochClosed);
-        state.setSuspensionCheck(tableRepair::getSuspensionReason);
+        state.setSuspensionCheck(tableRepair::getReadRefusalReason);
         retention = new LogRetention(
                 log,
                 dependencies.logFiles(),
@@ -287,14 +287,14 @@ public final class ReplicationDriver implements AutoCloseable {
     private @Nullable String findSuspensionReason() {
         return participation == Participation.SUSPENDED
                 ? "its disk is full, so it receives no writes; use another node"
-                : tableRepair.getSuspensionReason();
+                : tableRepair.getReadRefusalReason();
     }
 
     /** Call it after reading the applied index, which the protocol must not take for servable while writes are staged. */
     private Readiness findReadiness() {
         Readiness readiness = findReadinessWithoutSuspension();
         tableRepair.setPromotionBlocked(readiness == Readiness.DELAYED || readiness == Readiness.UNABLE);
-        return tableRepair.getSuspensionReason() == null ? readiness : Readiness.UNABLE;
+        return tableRepair.limitReadiness(readiness);
     }
 
     private Readiness findReadinessWithoutSuspension() {

@@ -3,6 +3,7 @@ package io.quorate.node.replica;
 import io.quorate.cluster.Deadline;
 import io.quorate.node.snapshot.SnapshotInstaller;
 import io.quorate.replication.NodeId;
+import io.quorate.replication.Readiness;
 import io.quorate.replication.Role;
 import io.quorate.replication.RoleState;
 import io.quorate.sql.CommitService;
@@ -11,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -28,6 +30,7 @@ public final class TableRepair {
     private final Store store;
     private final SnapshotInstaller snapshots;
     private final ReplicaHandle replica;
+    private final ReplicaState replicaState;
     private final AtomicInteger overrideCount = new AtomicInteger();
     private volatile Deadline nextAttempt = Deadline.after(Duration.ZERO);
     private volatile boolean running;
@@ -35,8 +38,10 @@ public final class TableRepair {
     private volatile long closedEpoch = CommitService.NO_EPOCH;
     private volatile @Nullable String suspensionReason;
     private volatile Supplier<@Nullable String> suspensionCheck = () -> null;
+    private volatile Supplier<@Nullable String> readCheck = () -> null;
 
-    TableRepair(Store store, SnapshotInstaller snapshots, ReplicaHandle replica) {
+    TableRepair(Store store, SnapshotInstaller snapshots, ReplicaHandle replica, ReplicaState replicaState) {
+        this.replicaState = replicaState;
         this.store = store;
         this.snapshots = snapshots;
         this.replica = replica;
@@ -89,8 +94,7 @@ public final class TableRepair {
         }
     }
 
-    @Nullable
-    String getSuspensionReason() {
+    private @Nullable String getSuspensionReason() {
         if (overrideCount.get() > 0) {
             return null;
         }
@@ -98,6 +102,44 @@ public final class TableRepair {
         String checkReason = suspensionCheck.get();
         String reason = suspensionReason;
         return reason == null ? checkReason : reason;
+    }
+
+    /**
+     * Refuses reads, and prefers other nodes for a promotion, while {@code check} returns a reason. It must not block.
+     *
+     * @param installListener see {@link SnapshotInstaller#setInstallListener}
+     */
+    public void setSnapshotGuard(LongConsumer installListener, Supplier<@Nullable String> check) {
+        readCheck = check;
+        snapshots.setInstallListener(installListener);
+    }
+
+    @Nullable
+    String getReadRefusalReason() {
+        // The check ends only after a difference has suspended service, so it is read first.
+        String checkReason = readCheck.get();
+        String reason = getSuspensionReason();
+        return reason == null ? checkReason : reason;
+    }
+
+    /** Returns {@code readiness}, or a worse one while service is suspended or reads are refused. */
+    Readiness limitReadiness(Readiness readiness) {
+        if (getSuspensionReason() != null) {
+            return Readiness.UNABLE;
+        }
+        return readCheck.get() != null && readiness.compareTo(Readiness.DEPRIORITIZED) < 0
+                ? Readiness.DEPRIORITIZED
+                : readiness;
+    }
+
+    /** Returns whether the applied state is recent enough for reads. */
+    public boolean isCaughtUp() {
+        return replicaState.isCaughtUp();
+    }
+
+    /** Refuses new members and new votes while {@code check} returns a reason. */
+    public void setAdmissionCheck(Supplier<@Nullable String> check) {
+        replica.setAdmissionCheck(check);
     }
 
     /** See {@link SnapshotInstaller#setCatchUpCondition}. */

@@ -21,6 +21,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -52,6 +53,7 @@ public final class SnapshotInstaller implements AutoCloseable {
     private long lastProgressNanos = System.nanoTime();
     private volatile Requirement requirement = new Requirement(0, List::of);
     private volatile BooleanSupplier isCatchUpPermitted = () -> true;
+    private volatile LongConsumer installListener = _ -> {};
     private volatile boolean isWithheld;
     private @Nullable Future<?> permissionRetry;
     private volatile boolean isAttemptRunning;
@@ -87,6 +89,11 @@ public final class SnapshotInstaller implements AutoCloseable {
     /** A requested snapshot replaces the tables only while {@code condition}, which may block, is true. Repairs ignore it. */
     public void setCatchUpCondition(BooleanSupplier condition) {
         isCatchUpPermitted = condition;
+    }
+
+    /** {@code listener} gets the applied index of each snapshot before it replaces the tables. It may block. */
+    public void setInstallListener(LongConsumer listener) {
+        installListener = listener;
     }
 
     /** Returns whether a requested snapshot waits for the {@linkplain #setCatchUpCondition condition}. */
@@ -212,7 +219,11 @@ public final class SnapshotInstaller implements AutoCloseable {
             PreparedSnapshot snapshot = ExportedFiles.containsBuilds(copy)
                     ? store.prepareSnapshotWithBuilds(copy)
                     : store.prepareSnapshot(copy);
-            if (isPermitted.getAsBoolean() && installer.apply(snapshot).join()) {
+            if (!isPermitted.getAsBoolean()) {
+                return true;
+            }
+            installListener.accept(snapshot.getAppliedIndex());
+            if (installer.apply(snapshot).join()) {
                 LOG.info("installed a snapshot: source={}, applied index={}", source, snapshot.getAppliedIndex());
             }
             return true;

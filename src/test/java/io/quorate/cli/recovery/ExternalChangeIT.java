@@ -3,7 +3,6 @@ package io.quorate.cli.recovery;
 import static io.quorate.cli.recovery.RecoveryFixture.GROUP;
 import static io.quorate.testing.ClusterFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.quorate.node.DataDirectory;
 import io.quorate.platform.Directories;
@@ -13,7 +12,6 @@ import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -54,9 +52,7 @@ class ExternalChangeIT {
 
     /** Fails if the first successful read lacks rows. */
     private void assertFirstReadComplete(String node) {
-        List<String> rows = new ArrayList<>();
-        waitUntil(node + " serves reads", () -> catchThrowable(() -> rows.addAll(table.readRows(node))) == null);
-        assertThat(rows).hasSize(5000);
+        assertThat(table.waitForFirstRead(node)).hasSize(5000);
     }
 
     @Test

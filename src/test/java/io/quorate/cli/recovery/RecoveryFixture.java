@@ -90,6 +90,14 @@ final class RecoveryFixture {
         return rows;
     }
 
+    /** Returns the rows of the first read that succeeds. */
+    List<String> waitForFirstRead(String nodeId) {
+        List<String> rows = new ArrayList<>();
+        ClusterFixture.waitUntil(
+                nodeId + " serves reads", () -> catchThrowable(() -> rows.addAll(readRows(nodeId))) == null);
+        return rows;
+    }
+
     void waitForReadRefusal(NodeConfig node, String expectedReason) {
         ClusterFixture.waitUntil(
                 node.id() + " refuses reads with the reason: " + expectedReason,

@@ -56,6 +56,6 @@ class FirstRangeScanTest {
     }
 
     private static ScanPosition createPosition(long keyspaceId, String startKey) {
-        return new ScanPosition(keyspaceId, startKey, 0, Set.of());
+        return new ScanPosition(keyspaceId, 3, startKey, 0, Set.of(), false);
     }
 }

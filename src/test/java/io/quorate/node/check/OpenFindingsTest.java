@@ -16,11 +16,13 @@ class OpenFindingsTest {
     @Test
     void closesFindingOnlyAfterLaterWholeScanThatIncludedItsNode() {
         OpenFindings open = new OpenFindings(List.of()).addFinding(createFinding("n1", 7));
-        assertThat(open.removeResolved(new ScanPosition(7, "", 49, Set.of()))).isEqualTo(open);
-        assertThat(open.removeResolved(new ScanPosition(8, "", 60, Set.of()))).isEqualTo(open);
-        assertThat(open.removeResolved(new ScanPosition(7, "", 60, Set.of("n1"))))
+        assertThat(open.removeResolved(new ScanPosition(7, 3, "", 49, Set.of(), false)))
                 .isEqualTo(open);
-        assertThat(open.removeResolved(new ScanPosition(7, "", 60, Set.of("n2")))
+        assertThat(open.removeResolved(new ScanPosition(8, 3, "", 60, Set.of(), false)))
+                .isEqualTo(open);
+        assertThat(open.removeResolved(new ScanPosition(7, 3, "", 60, Set.of("n1"), false)))
+                .isEqualTo(open);
+        assertThat(open.removeResolved(new ScanPosition(7, 3, "", 60, Set.of("n2"), false))
                         .findings())
                 .isEmpty();
     }
@@ -30,7 +32,7 @@ class OpenFindingsTest {
         OpenFindings open = new OpenFindings(List.of())
                 .addFinding(new Finding(Finding.Kind.NO_MAJORITY, List.of("n1", "n2", "n3"), 7, 3, "d.t", "i", 50))
                 .addFinding(new Finding(Finding.Kind.NO_MAJORITY, List.of("n1", "n2"), 7, 3, "d.t", "i", 60))
-                .removeResolved(new ScanPosition(7, "", 70, Set.of("n3")));
+                .removeResolved(new ScanPosition(7, 3, "", 70, Set.of("n3"), false));
 
         assertThat(open.isProtected("n3")).isTrue();
         assertThat(open.hasNoMajority(7)).isTrue();

@@ -65,6 +65,28 @@ class RangeVerdictTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
+            aB aB ab       | n2          | -  | {NO_MAJORITY=[n1, n2, n3]}
+            a a ab         | n2          | -  | {NO_MAJORITY=[n1, n2, n3]}
+            ab ab a        | n2          | n3 | {DIFFERS=[n3]}
+            ab a ab        | n2          | -  | {DIFFERS=[n2]}
+            ab ab a        | -           | -  | {DIFFERS=[n3]}
+            aB aB aB ab ab | n2 n3       | -  | {NO_MAJORITY=[n1, n2, n3, n4, n5]}
+            aB aB ab ab ab | n2          | -  | {DIFFERS=[n1, n2]}
+            ab ab a ab -   | n2          | -  | {DIFFERS=[n3]}
+            a ab ab ab ab  | n2 n3 n4 n5 | -  | {DIFFERS=[n1]}
+            """)
+    void letsNoVoterOverruleAnotherThroughItsCopies(String contents, String copies, String damaged, String expected) {
+        SortedMap<String, RangeDigest> digests = createDigests(contents);
+        Set<String> voters = digests.size() == 3 ? digests.keySet() : VOTERS;
+
+        RangeVerdict verdict = RangeVerdict.compareDigests(digests, voters, null, Set.of(), true)
+                .requireIndependentMajority(voters, Set.of(copies.split(" ")), Set.of(damaged), digests, Set.of());
+
+        assertThat(verdict.inconsistentNodes()).hasToString(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
             aB aB aB ab ab | NO_MAJORITY | 1 | {NO_MAJORITY=[n1, n2, n3, n4, n5]}
             aB aB aB ab ab | NO_MAJORITY | 2 | {DIFFERS=[n4, n5]}
             a a a ab ab    | EXTRA_ROWS  | 1 | {EXTRA_ROWS=[n4, n5]}

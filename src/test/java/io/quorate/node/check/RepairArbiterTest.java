@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 /** Five arbiters that call each other directly. */
 class RepairArbiterTest {
     private static final Set<String> MEMBERS = Set.of("n1", "n2", "n3", "n4", "n5");
-    private static final ScanPosition POSITION = new ScanPosition(7, "", 0, Set.of());
+    private static final ScanPosition POSITION = new ScanPosition(7, 3, "", 0, Set.of(), false);
 
     private final Map<String, TestNode> nodes = MEMBERS.stream().collect(Collectors.toMap(name -> name, TestNode::new));
     private final Set<String> repairingNodes = new TreeSet<>();

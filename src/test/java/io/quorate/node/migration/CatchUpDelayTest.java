@@ -76,7 +76,15 @@ class CatchUpDelayTest {
                     .submitMigration(1, spec, Controls.DEFAULT);
             MigrationDriver driver = new MigrationDriver(
                     new MigrationDriver.Services(
-                            replica, stored, planner, committer, reports, builds, null, endedSteps::release),
+                            replica,
+                            stored,
+                            planner,
+                            committer,
+                            reports,
+                            builds,
+                            null,
+                            endedSteps::release,
+                            _ -> false),
                     1,
                     migration.get(),
                     () -> 1,

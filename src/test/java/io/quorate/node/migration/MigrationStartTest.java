@@ -128,7 +128,8 @@ class MigrationStartTest {
                     getClass().getClassLoader(), new Class<?>[] {Replica.class}, (_, _, _) -> new NodeId("n1"));
             // Without a committer, any attempt to start or roll back throws.
             MigrationDriver driver = new MigrationDriver(
-                    new MigrationDriver.Services(replica, stored, planner, null, null, builds, null, () -> {}),
+                    new MigrationDriver.Services(
+                            replica, stored, planner, null, null, builds, null, () -> {}, _ -> false),
                     1,
                     migration,
                     () -> 1,

@@ -40,7 +40,7 @@ public final class CheckApi {
      *
      * @param remaining the positions of the keyspaces that the step did not finish
      * @param ranges the ranges that were compared
-     * @param keyspaceSkipped whether a requested keyspace no longer exists
+     * @param keyspaceSkipped whether a requested keyspace no longer exists, and the step did not follow its table
      */
     public record StepResult(
             long logIndex, List<ScanPosition> remaining, List<RangeResult> ranges, boolean keyspaceSkipped) {}

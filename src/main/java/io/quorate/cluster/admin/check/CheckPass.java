@@ -1,7 +1,9 @@
 package io.quorate.cluster.admin.check;
 
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -21,8 +23,11 @@ public record CheckPass(List<ScanPosition> positions) {
 
     /** Returns the pass after a step over {@link #listNextPositions} that left {@code remaining}. */
     public CheckPass advancePositions(List<ScanPosition> remaining) {
+        // Several deleted keyspaces of one table have the same replacements.
+        Set<Long> keyspaceIds = new HashSet<>();
         return new CheckPass(Stream.concat(positions.stream().skip(POSITIONS_PER_STEP), remaining.stream())
-                .sorted(Comparator.comparing(position -> !position.startKey().isEmpty()))
+                .filter(position -> keyspaceIds.add(position.keyspaceId()))
+                .sorted(Comparator.comparing(position -> !position.isAtFirstRange()))
                 .toList());
     }
 }

@@ -36,6 +36,9 @@ public final class GroupCheck {
     private final Map<String, Long> confirmedCounts = new HashMap<>();
     private final Set<String> expectedNodes = new HashSet<>();
     private final List<Finding> findings = new ArrayList<>();
+    /** Includes the keyspaces that replaced those of a plan, which the next plan lists again. */
+    private final Set<Long> scannedKeyspaceIds = new HashSet<>();
+
     private Deadline nextProgress = Deadline.after(PROGRESS_INTERVAL);
     private @Nullable Address primary;
     private long logIndex;
@@ -70,11 +73,14 @@ public final class GroupCheck {
     /** Returns whether no step can have skipped a keyspace. */
     private boolean scanPositions(List<ScanPosition> positions, boolean exhaustive) {
         boolean hasScannedAll = true;
-        CheckPass pass = new CheckPass(positions);
+        CheckPass pass = new CheckPass(positions.stream()
+                .filter(position -> !scannedKeyspaceIds.contains(position.keyspaceId()))
+                .toList());
         while (!pass.isFinished()) {
             CheckApi.StepResult step = runStep(new CheckApi.StepRequest(pass.listNextPositions(), exhaustive));
             logIndex = step.logIndex();
             step.ranges().forEach(this::recordRange);
+            step.remaining().forEach(position -> scannedKeyspaceIds.add(position.keyspaceId()));
             pass = pass.advancePositions(step.remaining());
             hasScannedAll &= !step.keyspaceSkipped();
             reportProgress(pass);

@@ -7,7 +7,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
-/** Plans a check again while tables are rewritten, because a step skips the keyspaces that no longer exist. */
+/** Plans a check again for the tables that were created meanwhile, and for those whose keyspaces a step has skipped. */
 final class PlanSequence {
     static final int MAX_PLAN_COUNT = 100;
 

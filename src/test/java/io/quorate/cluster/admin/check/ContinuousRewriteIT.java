@@ -6,11 +6,12 @@ import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import io.quorate.cluster.admin.Empty;
 import io.quorate.cluster.admin.Endpoint;
 import io.quorate.testing.ClusterFixture;
-import io.quorate.testing.ExpectedFailure;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -33,10 +34,45 @@ class ContinuousRewriteIT {
             boolean isComplete = runPass(
                     () -> assertDoesNotThrow(() -> statement.execute("ALTER TABLE shop.items ALGORITHM=COPY, FORCE")));
 
-            ExpectedFailure.assertStillFails(
-                    "bug-check-never-ends-under-rewrites",
-                    () -> assertThat(isComplete).isTrue());
+            assertThat(isComplete).isTrue();
         }
+    }
+
+    @Test
+    void delaysOnlyTheRewriteThatFollowsARestartedComparison() throws Exception {
+        CLUSTER.executeSql(
+                "g1",
+                "CREATE DATABASE large",
+                "CREATE TABLE large.items (id INT PRIMARY KEY, amount INT, KEY (amount))",
+                IntStream.range(0, 100_000)
+                        .mapToObj(id -> "(%d, %1$d)".formatted(id))
+                        .collect(Collectors.joining(",", "INSERT INTO large.items VALUES ", "")));
+        List<ScanPosition> plan = callPrimary(CheckApi.PLAN, Empty.INSTANCE).positions();
+        CLUSTER.executeSql("g1", "ALTER TABLE large.items ALGORITHM=COPY, FORCE");
+        List<ScanPosition> restarted = runStep(plan).remaining();
+        assertThat(restarted).isNotEmpty();
+
+        String id = CLUSTER.runJsonCommand(
+                        "migration", "start", "ALTER TABLE items ALGORITHM=COPY, FORCE", "--database=large")
+                .get("id")
+                .asString();
+        // Repeating one step keeps the comparison unfinished.
+        ClusterFixture.waitUntil("the cut-over waits", () -> {
+            runStep(restarted);
+            return CLUSTER.runCommand("migration", "show", id).stdout().contains("a consistency check");
+        });
+
+        for (List<ScanPosition> remaining = restarted; !remaining.isEmpty(); ) {
+            remaining = runStep(remaining).remaining();
+        }
+        ClusterFixture.waitUntil(
+                "the migration has completed",
+                () -> CLUSTER.runCommand("migration", "show", id).stdout().contains("completed"));
+        CLUSTER.executeSql("g1", "DROP DATABASE large");
+    }
+
+    private static CheckApi.StepResult runStep(List<ScanPosition> positions) {
+        return callPrimary(CheckApi.STEP, new CheckApi.StepRequest(positions, true));
     }
 
     /** Returns whether every table was compared. */
@@ -45,7 +81,7 @@ class ContinuousRewriteIT {
             beforeScan.run();
             boolean hasScannedAll = true;
             for (List<ScanPosition> remaining = positions; !remaining.isEmpty(); ) {
-                CheckApi.StepResult step = callPrimary(CheckApi.STEP, new CheckApi.StepRequest(remaining, true));
+                CheckApi.StepResult step = runStep(remaining);
                 hasScannedAll &= !step.keyspaceSkipped();
                 remaining = step.remaining();
             }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -48,7 +47,7 @@ class PlanSequenceTest {
         return PlanSequence.scanKeyspaces(
                 () -> new CheckApi.Plan(keyspaceIds
                         .apply(scanCount)
-                        .mapToObj(id -> new ScanPosition(id, "", 0, Set.of()))
+                        .mapToObj(id -> ScanPosition.ofStart(id, id, 0))
                         .toList()),
                 positions -> {
                     positions.forEach(position -> scannedIds.add(position.keyspaceId()));
