@@ -81,7 +81,7 @@ final class ImportRun {
 
         if (enterState(State.COPYING)) {
             new TableScanner(context, connection, () -> {}, this::copyChunk).scanTables();
-            context.waitForPosition(connection.readVisibleGtids());
+            context.waitForPosition(context.readVisibleGtids(connection));
             writer.updateProgress(progress -> progress.withState(State.INDEXING));
         }
         if (enterState(State.INDEXING)) {

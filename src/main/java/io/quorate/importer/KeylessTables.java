@@ -2,8 +2,10 @@ package io.quorate.importer;
 
 import static java.util.Objects.requireNonNull;
 
+import io.quorate.cluster.Deadline;
 import io.quorate.importer.source.ImportException;
 import io.quorate.importer.source.SourceConnection;
+import io.quorate.importer.source.SourceConnection.LockMode;
 import io.quorate.importer.source.SourceTable;
 import io.quorate.importer.source.SourceTransaction;
 import io.quorate.schema.ByteReader;
@@ -13,9 +15,11 @@ import io.quorate.schema.value.Binary;
 import io.quorate.store.Cursor;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -27,9 +31,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class KeylessTables {
     private static final int HASH_BYTES = 16;
+    private static final Duration LOCK_TIMEOUT = Duration.ofMinutes(10);
+    private static final Duration WRITE_LOCK_INTERVAL = Duration.ofSeconds(30);
 
     private final RunContext context;
     private final TargetWriter writer;
+    /** Two waiting write locks could deadlock the application's transactions that use both tables. */
+    private final Semaphore writeLockPermit = new Semaphore(1);
 
     KeylessTables(RunContext context) {
         this.context = context;
@@ -51,11 +59,7 @@ final class KeylessTables {
         connection.requireTransactions(writer.getPosition().formatStartedGtids());
         String gtids;
         try (SourceConnection lockHolder = context.connector().openConnection(ImportRun.RESPONSE_TIMEOUT)) {
-            lockHolder.limitIdleTime();
-            context.scope()
-                    .waitUntil(
-                            () -> "transactions on the source keep table " + table + " locked",
-                            () -> lockHolder.tryLockTables(List.of(table), SourceConnection.LockMode.READ));
+            lockTable(lockHolder, table);
             connection.beginSnapshot();
             // A writer keeps its table lock until its GTID is executed. One that owns a GTID may be waiting for this
             // lock.
@@ -66,6 +70,33 @@ final class KeylessTables {
         writer.updateProgress(progress -> progress.withSnapshot(table.getName(), gtids)
                 .withScan(new ImportProgress.Scan(0, null, progress.copy().rowCount() + rowCount)));
         return rowCount;
+    }
+
+    /** A write lock stalls the application while it waits, so it is tried rarely, and only after a read lock has starved. */
+    private void lockTable(SourceConnection lockHolder, SourceTable table) {
+        lockHolder.limitIdleTime();
+        String reason = "open transactions on the source prevent a snapshot of table " + table + ", which has no key";
+        Deadline timeout = Deadline.after(LOCK_TIMEOUT);
+        Deadline nextWriteLock = Deadline.after(Duration.ZERO);
+        try (var _ = context.scope().beginWait(() -> reason)) {
+            while (!lockHolder.tryLockTables(List.of(table), LockMode.READ)) {
+                context.scope().checkRunning();
+                if (timeout.isExpired()) {
+                    throw new ImportException(
+                            reason + "; end or pause them: timeout=" + LOCK_TIMEOUT.toSeconds() + "s");
+                }
+                if (nextWriteLock.isExpired() && writeLockPermit.tryAcquire()) {
+                    try {
+                        if (lockHolder.tryLockTables(List.of(table), LockMode.WRITE)) {
+                            return;
+                        }
+                    } finally {
+                        writeLockPermit.release();
+                    }
+                    nextWriteLock = Deadline.after(WRITE_LOCK_INTERVAL);
+                }
+            }
+        }
     }
 
     /** Call it in {@link TargetWriter#runAtomically}. */

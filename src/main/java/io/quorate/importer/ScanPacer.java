@@ -30,9 +30,11 @@ final class ScanPacer {
 
     /** A snapshot of the source stays open until the binary log has reached it, so none starts while that takes long. */
     void waitForLowLag() {
-        scope.waitUntil(() -> lag.findLagSeconds()
-                .filter(seconds -> seconds <= MAX_LAG_SECONDS)
-                .isPresent());
+        scope.waitUntil(
+                () -> "the lag is unknown or above " + MAX_LAG_SECONDS + " s",
+                () -> lag.findLagSeconds()
+                        .filter(seconds -> seconds <= MAX_LAG_SECONDS)
+                        .isPresent());
     }
 
     synchronized void acquireRows(int rowCount) {

@@ -71,7 +71,8 @@ public final class BinlogStream implements AutoCloseable {
 
     static void checkEventSize(long eventBytes) {
         if (eventBytes > MAX_EVENT_BYTES) {
-            throw new ImportException("an event in the binary log is too large: limit=" + MAX_EVENT_BYTES + " bytes");
+            throw new ImportException("an event in the binary log is too large: limit=" + MAX_EVENT_BYTES + " bytes"
+                    + SourceTable.LIMIT_ADVICE);
         }
     }
 

@@ -21,10 +21,7 @@ import java.util.Objects;
 import java.util.Properties;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
-import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +29,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A SQL connection to the source. Failed requests throw {@link SourceUnavailableException}. One thread at a time may
+ * A SQL connection to the source. Failed requests throw what {@link SourceErrors} decides. One thread at a time may
  * use it, and any thread may close it.
  */
 public final class SourceConnection implements AutoCloseable {
@@ -42,25 +39,35 @@ public final class SourceConnection implements AutoCloseable {
 
     private static final Logger LOG = LoggerFactory.getLogger(SourceConnection.class);
     private static final int TRANSACTION_TIMEOUT_SECONDS = 5;
-    private static final int LOCK_WAIT_TIMEOUT = 1205;
-    private static final Pattern OWNED_GTID = Pattern.compile("\\d+#\\d+");
+
+    private static final Pattern OWNED_GTID = Pattern.compile("(\\d+)#(\\d+)");
+    /** MySQL merges up to 15 sorted runs in its sort buffer, which must hold a row of each. It allocates only what it uses. */
+    private static final int SORT_BUFFER_ROW_COUNT = 16;
+
     private static final int LARGE_ROW_BYTES = 256 << 10;
     /** Bounds the memory of the process: only one connection at a time reads large rows. */
     private static final Semaphore LARGE_ROW_PERMITS = new Semaphore(1, true);
 
-    private static final String SESSION_SETTINGS = """
+    private static final String SESSION_SETTINGS =
+            """
             SET time_zone = '+00:00', sql_mode = '', sql_quote_show_create = 1, \
             transaction_isolation = 'REPEATABLE-READ', autocommit = 1, completion_type = 'NO_CHAIN', \
             max_execution_time = 0, sql_big_selects = 1, sql_select_limit = 18446744073709551615, max_sort_length = 65536, \
             /*!80030 show_gipk_in_create_table_and_information_schema = 1, */ \
-            information_schema_stats_expiry = 0, lock_wait_timeout = 2, wait_timeout = 2147483, net_write_timeout =\s""" + WRITE_TIMEOUT.toSeconds();
+            information_schema_stats_expiry = 0, lock_wait_timeout = 2, wait_timeout = 2147483, net_write_timeout =\s""" + WRITE_TIMEOUT.toSeconds() + ", " + formatSortBufferSetting(LARGE_ROW_BYTES);
 
     private final SourceOptions source;
     private final Connection connection;
 
     public enum LockMode {
-        READ
+        /** Delays nobody while it waits, and so overlapping writers can starve it. */
+        READ,
+        /** Waits ahead of all later readers and writers. */
+        WRITE
     }
+
+    /** A transaction that has a GTID, and has not finished. {@code number} is the GTID without its UUID. */
+    public record OwnedGtid(long number, long connectionId) {}
 
     private interface RowHandler {
         void handleRow(ResultSet row) throws SQLException;
@@ -114,25 +121,21 @@ public final class SourceConnection implements AutoCloseable {
         return Long.parseLong(queryValue("SELECT CAST(UNIX_TIMESTAMP(NOW(6)) * 1000000 AS SIGNED)"));
     }
 
-    /**
-     * Returns a set with every transaction that an earlier snapshot can show. InnoDB shows a transaction shortly before
-     * its GTID moves from {@code gtid_owned} to {@code gtid_executed}.
-     */
-    public GtidSet readVisibleGtids() {
-        Set<String> committing = readOwnedGtids();
-        while (!committing.isEmpty()) {
-            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1));
-            committing.retainAll(readOwnedGtids());
-        }
-        return readExecutedGtids();
-    }
-
-    private Set<String> readOwnedGtids() {
+    public Set<OwnedGtid> readOwnedGtids() {
         return OWNED_GTID
                 .matcher(queryValue("SELECT @@GLOBAL.gtid_owned"))
                 .results()
-                .map(MatchResult::group)
-                .collect(Collectors.toCollection(HashSet::new));
+                .map(match -> new OwnedGtid(Long.parseLong(match.group(1)), Long.parseLong(match.group(2))))
+                .collect(Collectors.toSet());
+    }
+
+    /** Returns the client connections that run no statement, or none if the account may not see them. */
+    public Set<Long> listIdleConnectionIds() {
+        Set<Long> ids = new HashSet<>();
+        tryStatement("""
+                SELECT PROCESSLIST_ID FROM performance_schema.threads
+                WHERE NAME = 'thread/sql/one_connection' AND PROCESSLIST_COMMAND = 'Sleep'""", row -> ids.add(row.getLong(1)), Set.of(SourceErrors.TABLE_ACCESS_DENIED));
+        return ids;
     }
 
     /** Waits until a new snapshot shows the transactions {@code gtids}, and stops the import if the source lacks one. */
@@ -142,10 +145,19 @@ public final class SourceConnection implements AutoCloseable {
                 .equals("0")) {
             return;
         }
-        String missing = subtractGtids(gtids, readVisibleGtids().toString());
+        // The binary log has a transaction before it commits, which can wait for a semi-synchronous replica.
+        String owned =
+                OWNED_GTID.matcher(queryValue("SELECT @@GLOBAL.gtid_owned")).replaceAll("$1");
+        String uncommitted = subtractGtids(gtids, readExecutedGtids().toString());
+        String missing = subtractGtids(uncommitted, owned);
         if (!missing.isEmpty()) {
             throw new ImportException(
                     "the source %s lacks transactions that are already imported: gtids=%s".formatted(source, missing));
+        }
+        if (!uncommitted.isEmpty()) {
+            throw new SourceUnavailableException(
+                    "the source %s has not committed transactions of its binary log: gtids=%s"
+                            .formatted(source, uncommitted));
         }
     }
 
@@ -179,21 +191,18 @@ public final class SourceConnection implements AutoCloseable {
         runStatement("SET wait_timeout = " + TRANSACTION_TIMEOUT_SECONDS, _ -> {});
     }
 
-    /** Waits until no other transaction that has written to {@code tables} is open. Returns false after 2 s. */
+    /** Waits until no other transaction that has written to {@code tables} is open. Returns false after 2 s, or if the source refuses {@code mode}. */
     public boolean tryLockTables(List<SourceTable> tables, LockMode mode) {
-        try {
-            runStatement(
-                    tables.stream()
-                            .map(table -> table.getQuotedName() + " " + mode)
-                            .collect(joining(", ", "LOCK TABLES ", "")),
-                    _ -> {});
-            return true;
-        } catch (SourceUnavailableException e) {
-            if (e.getCause() instanceof SQLException cause && cause.getErrorCode() == LOCK_WAIT_TIMEOUT) {
-                return false;
-            }
-            throw e;
-        }
+        return tryStatement(
+                tables.stream()
+                        .map(table -> table.getQuotedName() + " " + mode)
+                        .collect(joining(", ", "LOCK TABLES ", "")),
+                _ -> {},
+                Set.of(
+                        SourceErrors.LOCK_WAIT_TIMEOUT,
+                        SourceErrors.DEADLOCK,
+                        SourceErrors.SERVER_READ_ONLY,
+                        SourceErrors.DATABASE_READ_ONLY));
     }
 
     /** Fails if the locks have ended early. */
@@ -203,15 +212,25 @@ public final class SourceConnection implements AutoCloseable {
 
     /** Streams the rows that {@code clauses} select, and returns their count. */
     public long readRows(SourceTable table, String clauses, Consumer<@Nullable Object[]> consumer) {
-        int permitCount = measureLargestRow(table, clauses) > LARGE_ROW_BYTES ? 1 : 0;
-        if (permitCount > 0) {
-            LARGE_ROW_PERMITS.acquireUninterruptibly();
-        }
-        try {
+        long rowBytes = measureLargestRow(table, clauses);
+        if (rowBytes <= LARGE_ROW_BYTES) {
             return readColumns(table, table.getColumns(), clauses, consumer);
-        } finally {
-            LARGE_ROW_PERMITS.release(permitCount);
         }
+        LARGE_ROW_PERMITS.acquireUninterruptibly();
+        try {
+            runStatement("SET " + formatSortBufferSetting(rowBytes), _ -> {});
+            long rowCount = readColumns(table, table.getColumns(), clauses, consumer);
+            runStatement("SET " + formatSortBufferSetting(LARGE_ROW_BYTES), _ -> {});
+            return rowCount;
+        } finally {
+            LARGE_ROW_PERMITS.release();
+        }
+    }
+
+    /** The source sorts whole rows if the key has a prefix or a SET column. */
+    private static String formatSortBufferSetting(long rowBytes) {
+        return "sort_buffer_size = CAST(GREATEST(@@GLOBAL.sort_buffer_size, %d) AS UNSIGNED)"
+                .formatted(SORT_BUFFER_ROW_COUNT * rowBytes);
     }
 
     /** Returns the key values of the row at {@code offset} among those that {@code clauses} select, if there is one. */
@@ -287,12 +306,31 @@ public final class SourceConnection implements AutoCloseable {
     }
 
     private long runStatement(String sql, RowHandler handler) {
+        try {
+            return executeStatement(sql, handler);
+        } catch (SQLException e) {
+            throw SourceErrors.convertError(source, e);
+        }
+    }
+
+    /** Returns false if the statement fails with one of {@code toleratedCodes}. */
+    private boolean tryStatement(String sql, RowHandler handler, Set<Integer> toleratedCodes) {
+        try {
+            executeStatement(sql, handler);
+            return true;
+        } catch (SQLException e) {
+            if (toleratedCodes.contains(e.getErrorCode())) {
+                return false;
+            }
+            throw SourceErrors.convertError(source, e);
+        }
+    }
+
+    private long executeStatement(String sql, RowHandler handler) throws SQLException {
         try (Statement statement = connection.createStatement()) {
             statement.setEscapeProcessing(false);
             statement.setFetchSize(1);
             return statement.execute(sql) ? handleRows(statement.getResultSet(), handler) : 0;
-        } catch (SQLException e) {
-            throw new SourceUnavailableException(source, e);
         }
     }
 

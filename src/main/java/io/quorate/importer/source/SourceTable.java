@@ -26,6 +26,11 @@ public final class SourceTable {
     static final long MAX_ROW_BYTES =
             Math.min(SqlLimits.MAX_ROW_BYTES, Runtime.getRuntime().maxMemory() / 64);
 
+    /** Ends the message of a limit that derives from {@link #MAX_ROW_BYTES}. */
+    static final String LIMIT_ADVICE = MAX_ROW_BYTES == SqlLimits.MAX_ROW_BYTES
+            ? ""
+            : "; the limit grows with the heap, up to memory_profile=standard with node_memory=2GiB";
+
     private final TableDefinition definition;
     private final long autoIncrement;
     private final boolean jsonAsText;
@@ -96,8 +101,8 @@ public final class SourceTable {
 
     void checkRowSize(long rowBytes) {
         if (rowBytes > MAX_ROW_BYTES) {
-            throw new ImportException(
-                    "a row of table %s is too large: row_bytes=%d, limit=%d".formatted(this, rowBytes, MAX_ROW_BYTES));
+            throw new ImportException("a row of table %s is too large: row_bytes=%d, limit=%d%s"
+                    .formatted(this, rowBytes, MAX_ROW_BYTES, LIMIT_ADVICE));
         }
     }
 

@@ -11,7 +11,7 @@ public final class SourceUnavailableException extends RuntimeException {
         super("cannot read from the source " + source + ": " + OperationException.describeCause(cause), cause);
     }
 
-    SourceUnavailableException(String message) {
+    public SourceUnavailableException(String message) {
         super(message);
     }
 }
