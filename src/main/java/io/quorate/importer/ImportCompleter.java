@@ -74,12 +74,11 @@ final class ImportCompleter {
     private void completeImport(SourceConnection connection, CompleteRequest request) {
         SourceInspector inspector =
                 new SourceInspector(connection, context.schema().database());
-        // This comes before the fence, so that a waiting command reports it while the source still takes writes.
-        inspector.findCompletionObstacle().ifPresent(reason -> {
-            throw WriteFence.createRefusal(reason);
-        });
+        // The first check lets a waiting command report an obstacle while the source still takes writes.
+        checkObstacles(inspector);
         WriteFence fence = new WriteFence(connection, context.tables(), request.allowUnpersistedReadOnly());
         inspector.checkServer();
+        checkObstacles(inspector);
         List<SourceTable> finalTables = inspector.readUnchangedTables(context.tables());
         verifier.waitForChecks(fence.getFinalGtids());
         if (request.trustBinlog() && !inspector.mayOmitStatements(context.schema())) {
@@ -97,6 +96,12 @@ final class ImportCompleter {
             writer.updateProgress(progress -> progress.withState(State.COMPLETED));
             writer.waitUntilApplied();
             context.scope().endRun(new CancellationException("the import is completed"));
+        });
+    }
+
+    private void checkObstacles(SourceInspector inspector) {
+        inspector.findCompletionObstacle(context.schema(), context.tables()).ifPresent(reason -> {
+            throw WriteFence.createRefusal(reason);
         });
     }
 

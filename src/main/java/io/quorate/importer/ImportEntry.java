@@ -8,7 +8,8 @@ import io.quorate.store.payload.PayloadKind;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A log entry that replaces the parts of a {@link StoredImport} that are not null. The first one has all parts. A write
+ * A log entry that replaces the parts of a {@link StoredImport} that are not null. The first one has all parts, and from group version 4 a later one can
+ * extend the schema. A write
  * or catalog payload can follow it, and then both are applied or neither is.
  */
 record ImportEntry(

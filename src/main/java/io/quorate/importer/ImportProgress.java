@@ -36,6 +36,10 @@ record ImportProgress(
     /** A pass over the tables has finished those before {@code tableIndex}, and that one up to the encoded key values. */
     record Scan(int tableIndex, byte @Nullable [] lastKeyValues, long rowCount) {
         static final Scan START = new Scan(0, null, 0);
+
+        Scan addRows(long addedCount) {
+            return new Scan(tableIndex, lastKeyValues, rowCount + addedCount);
+        }
     }
 
     /** The rows that the transactions in {@code gtids} changed are compared, but for {@code changedKeylessTables}. */

@@ -95,15 +95,18 @@ final class ImportRegistry implements EntryHandler {
                 return new StoredImport(
                         entry.id(), entry.schema(), requireNonNull(entry.settings()), requireNonNull(revision));
             }
-        } else if (entry.schema() == null
-                && (revision == null
-                        || revision.previousId() == existing.revision().id())) {
+        } else if (revision == null
+                ? entry.schema() == null
+                : revision.previousId() == existing.revision().id()) {
             StoredImport.Settings settings = requireNonNullElse(entry.settings(), existing.settings());
             if (revision != null && revision.progress().state().isFinished()) {
                 settings = new StoredImport.Settings(settings.sourceName(), new byte[0], settings.maxRowsPerSecond());
             }
             return new StoredImport(
-                    entry.id(), existing.schema(), settings, requireNonNullElse(revision, existing.revision()));
+                    entry.id(),
+                    requireNonNullElse(entry.schema(), existing.schema()),
+                    settings,
+                    requireNonNullElse(revision, existing.revision()));
         }
         throw new SqlException(
                 ErrorCode.INVALID_ARGUMENTS, "import " + entry.id() + " was changed concurrently; retry");

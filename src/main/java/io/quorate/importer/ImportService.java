@@ -21,6 +21,7 @@ import io.quorate.schema.TableDefinition;
 import io.quorate.sql.CommitService;
 import io.quorate.sql.InternalDatabase;
 import io.quorate.sql.stored.ExpressionVersions;
+import io.quorate.store.GroupVersion;
 import io.quorate.store.catalog.Catalog;
 import io.quorate.store.catalog.CatalogChange;
 import io.quorate.store.payload.CatalogEntry;
@@ -30,6 +31,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -90,15 +92,11 @@ public final class ImportService implements AutoCloseable {
             throw OperationException.ofInvalidInput("invalid import id: " + e.getMessage());
         }
         checkTarget(request.database());
-        int indexCount = host.store().getCatalog().listTables().stream()
-                .mapToInt(table -> table.indexes().size())
-                .sum();
+
         SourceSchema schema;
         try (SourceConnection connection = new SourceConnection(request.source(), ImportRun.RESPONSE_TIMEOUT)) {
-            schema = new SourceInspector(connection, request.database())
-                    .readSchema(request, Catalog.MAX_KEYSPACE_COUNT - indexCount);
+            schema = prepareSchema(new SourceInspector(connection, request.database()), request, null);
         }
-        host.store().createSpareKeyspaces(schema.tables().size());
         StoredImport.Revision revision = new StoredImport.Revision(
                 ThreadLocalRandom.current().nextLong(), 0, ImportProgress.startAt(schema.gtids()));
         synchronized (this) {
@@ -110,7 +108,7 @@ public final class ImportService implements AutoCloseable {
                             schema,
                             runner.createSettings(request.source(), request.maxRowsPerSecond()),
                             revision),
-                    planTables(schema));
+                    planDatabase(schema));
         }
     }
 
@@ -123,33 +121,60 @@ public final class ImportService implements AutoCloseable {
         }
     }
 
-    /** The tables start without secondary indexes. */
-    private CatalogEntry planTables(SourceSchema schema) {
+    /** Reads what {@code imported} lacks, and creates the keyspaces for it. */
+    private SourceSchema prepareSchema(
+            SourceInspector inspector, ImportApi.StartRequest request, @Nullable SourceSchema imported) {
+        int indexCount = host.store().getCatalog().listTables().stream()
+                .mapToInt(table -> table.indexes().size())
+                .sum();
+        SourceSchema schema = inspector.readSchema(request, imported, Catalog.MAX_KEYSPACE_COUNT - indexCount);
+        host.store().createSpareKeyspaces(schema.tables().size());
+        return schema;
+    }
+
+    private CatalogEntry planDatabase(SourceSchema schema) {
         DatabaseDefinition database = new DatabaseDefinition(schema.database(), schema.collation());
         List<CatalogChange> changes = new ArrayList<>();
         changes.add(
                 host.store().getCatalog().findDatabase(database.name()) == null
                         ? new CatalogChange.CreateDatabase(database)
                         : new CatalogChange.AlterDatabase(database));
+        changes.addAll(planTables(schema));
+        return new CatalogEntry(changes, List.of(), null);
+    }
+
+    /** The tables start without secondary indexes. */
+    private List<CatalogChange> planTables(SourceSchema schema) {
+        List<CatalogChange> changes = new ArrayList<>();
         for (SourceTable table : schema.parseTables()) {
             TableDefinition definition = ExpressionVersions.assignVersion(
                     table.getDefinition(), null, host.store().getGroupVersion().getExpressionVersion());
             changes.add(new CatalogChange.CreateTable(definition.withIndexes(List.of(definition.primaryKey())), 0));
         }
-        return new CatalogEntry(changes, List.of(), null);
+        return changes;
     }
 
     private void resumeImport(long epoch, ImportApi.StartRequest request) {
-        String database = registry.getImport(request.id()).schema().database();
+        SourceSchema schema = registry.getImport(request.id()).schema();
+        String database = schema.database();
         if (!database.equals(request.database())) {
             throw OperationException.ofRefusal(
                     "import %s belongs to database %s; choose another id".formatted(request.id(), database));
         }
+        SourceSchema additions = null;
         // Options that do not work must not replace those of a running import.
         try (SourceConnection connection = new SourceConnection(request.source(), ImportRun.RESPONSE_TIMEOUT)) {
-            new SourceInspector(connection, database).checkServer();
+            SourceInspector inspector = new SourceInspector(connection, database);
+            inspector.checkServer();
+            if (!inspector.listAdditions(schema, schema.parseTables()).isEmpty()) {
+                host.store().getGroupVersion().requireAtLeast(GroupVersion.V4, "Adding to an import");
+                additions = prepareSchema(inspector, request, schema);
+            }
         }
         synchronized (this) {
+            if (additions != null) {
+                extendImport(epoch, stopImport(request.id()), schema, additions);
+            }
             StoredImport stored = stopImport(request.id());
             ImportProgress progress = stored.getProgress();
             // Before its settings were corrected, this server may have omitted writes from its binary log.
@@ -163,6 +188,27 @@ public final class ImportService implements AutoCloseable {
                     epoch, stored, (needsVerification ? progress.startVerification() : progress).withError(null), null);
             runner.commitSettings(epoch, stored.id(), request.source(), request.maxRowsPerSecond());
         }
+    }
+
+    /** The copy has passed the tables of {@code schema}, or will, and so continues with the added ones. */
+    private void extendImport(long epoch, StoredImport stored, SourceSchema schema, SourceSchema additions) {
+        if (!stored.schema().equals(schema)) {
+            throw OperationException.ofRefusal("import " + stored.id() + " was changed concurrently; retry");
+        }
+        ImportProgress progress = stored.getProgress();
+        // The count of applied changes of an unfinished transaction omits the added tables, so these must skip it.
+        String precedingGtids = new BinlogPosition(new ImportProgress.Position(
+                        additions.gtids(), progress.position().partialChangeCounts()))
+                .formatStartedGtids();
+        boolean addsTables = !additions.tables().isEmpty();
+        runner.commitEntry(
+                epoch,
+                new ImportEntry(
+                        stored.id(),
+                        schema.withAdditions(additions, precedingGtids),
+                        null,
+                        stored.revision().createNext(addsTables ? progress.withState(State.COPYING) : progress)),
+                addsTables ? new CatalogEntry(planTables(additions), List.of(), null) : null);
     }
 
     public synchronized ImportStatus throttleImport(long epoch, ImportApi.ThrottleRequest request) {

@@ -68,7 +68,7 @@ final class KeylessTables {
         }
         long rowCount = readRows(connection, table, values -> writer.runAtomically(() -> insertRow(table, values)));
         writer.updateProgress(progress -> progress.withSnapshot(table.getName(), gtids)
-                .withScan(new ImportProgress.Scan(0, null, progress.copy().rowCount() + rowCount)));
+                .withScan(progress.copy().addRows(rowCount)));
         return rowCount;
     }
 

@@ -6,6 +6,7 @@ import static io.quorate.testing.SqlAssertions.queryLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.testing.ClusterFixture;
+import io.quorate.testing.CommandResult;
 import io.quorate.testing.MysqlServer;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -143,6 +144,53 @@ class BusySourceIT {
         executeOn(SOURCE, "ALTER TABLE app.items ADD product BIGINT AS (n * 9000000000000000000) VIRTUAL");
 
         assertThat(app.startImport(SOURCE, "--wait").assertExitCode(1).stdout()).contains("error 1690");
+    }
+
+    @Test
+    void addsNewTablesWithoutCopyingOthersAgain() throws Exception {
+        app.startImport(SOURCE, "--wait").assertExitCode(0);
+        executeOn(
+                SOURCE,
+                "CREATE DATABASE `app-staging`",
+                "USE app",
+                "CREATE TABLE scratch (p POINT)",
+                "INSERT INTO scratch VALUES (POINT(1, 1))",
+                "DROP TABLE scratch",
+                "CREATE TABLE backup SELECT * FROM items",
+                "CREATE VIEW recent AS SELECT 1",
+                "INSERT INTO items VALUES (3, 3)");
+        app.runCommand("verify").assertExitCode(0);
+        CommandResult refusal = app.completeImport(SOURCE).assertExitCode(3);
+        assertThat(refusal.stdout() + refusal.stderr()).contains("table backup", "view recent");
+        app.startImport(SOURCE).assertExitCode(3);
+
+        // The import's position is before these statements when it adds the table.
+        executeOn(
+                SOURCE,
+                "SET sql_log_bin = 0",
+                "CREATE USER second",
+                "GRANT SELECT, LOCK TABLES, REPLICATION SLAVE, REPLICATION CLIENT ON *.* TO second");
+        TestImport.runWhileDisconnected(SOURCE, () -> {
+            executeOn(
+                    SOURCE,
+                    "CREATE TABLE app.added (id INT PRIMARY KEY)",
+                    "INSERT INTO app.added VALUES (1)",
+                    "ALTER TABLE app.added ADD code INT DEFAULT 7, ADD UNIQUE KEY (code)",
+                    "INSERT INTO app.backup VALUES (1, 1)");
+            app.startImport(
+                            "[client]\nhost=127.0.0.1\nuser=second\nport=" + SOURCE.getPort(),
+                            "--tables-only",
+                            "--wait")
+                    .assertExitCode(0);
+        });
+        assertThat(app.readStatus().get("copied_rows").asLong()).isEqualTo(2 + 3 + 1);
+        executeOn(
+                SOURCE,
+                "INSERT INTO app.added VALUES (2, 2)",
+                "DELETE FROM app.backup LIMIT 1",
+                "DROP VIEW app.recent");
+
+        completeAndCompare();
     }
 
     private void waitForReason(String expectedText) {

@@ -32,7 +32,7 @@ public final class ImportCommand {
     @Command(
             name = "start",
             description =
-                    "Copy a database and follow its binary log. Repeat it to resume a failed import or to change its source.")
+                    "Copy a database and follow its binary log. Repeat it to resume a failed import, to add new tables or to change its source.")
     static final class Start extends ImportSubcommand {
         private static final int MAX_ID_LENGTH = 63;
 

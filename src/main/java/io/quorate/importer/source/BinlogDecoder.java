@@ -175,19 +175,39 @@ public final class BinlogDecoder {
         } else if (hasBegun && !sql.startsWith("CREATE TABLE")) {
             // Through a view or a trigger, a statement in any database can change the imported tables.
             throw createError("a session of the source logged a statement instead of rows, expected binlog_format=ROW");
-        } else if ((statement.defaultDatabase().equals(database)
-                        && !QUALIFIED_TRUNCATE.matcher(sql).lookingAt())
-                || (statement.isUtf8() ? references : nonUtf8References).canOccurIn(sql)) {
+        } else if (DdlTargets.parseTargets(statement)
+                .map(targets -> targets.stream().anyMatch(this::isImported))
+                .orElseGet(() -> canReferToDatabase(statement))) {
             throw createError("DDL ran on the source: " + sql.substring(0, Math.min(sql.length(), MAX_EXCERPT_LENGTH)));
         }
     }
 
+    /** Names in a statement have any case if the source has {@code lower_case_table_names=1}. */
+    private boolean isImported(DdlTargets.Target target) {
+        return target.database().equalsIgnoreCase(database)
+                && (target.table() == null
+                        || tablesByName.values().stream()
+                                .anyMatch(table ->
+                                        table.getName().equalsIgnoreCase(target.table()) && isFollowed(table)));
+    }
+
+    private boolean isFollowed(SourceTable table) {
+        return !table.isAddedAfter(requireNonNull(gtid));
+    }
+
+    private boolean canReferToDatabase(LoggedStatement statement) {
+        String sql = statement.sql();
+        return (statement.defaultDatabase().equals(database)
+                        && !QUALIFIED_TRUNCATE.matcher(sql).lookingAt())
+                || (statement.isUtf8() ? references : nonUtf8References).canOccurIn(sql);
+    }
+
+    /** A new table of the database is ignored until it is added to the import. The completion requires that. */
     private void mapTable(TableMapEventData map) {
-        if (map.getDatabase().equals(database)) {
-            SourceTable table = tablesByName.get(map.getTable());
-            if (table == null || table.getColumns().size() != map.getColumnTypes().length) {
-                throw createError("table %s.%s does not have the definition from the start of the import"
-                        .formatted(database, map.getTable()));
+        SourceTable table = map.getDatabase().equals(database) ? tablesByName.get(map.getTable()) : null;
+        if (table != null && isFollowed(table)) {
+            if (table.getColumns().size() != map.getColumnTypes().length) {
+                throw createError("table " + table + " does not have the definition from the start of the import");
             }
             tablesById.put(map.getTableId(), table);
         }

@@ -4,7 +4,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Finds the references to one database in DDL, which can have syntax that Quorate does not parse. It can report one in a
+ * Finds the references to one database in a statement that {@link DdlTargets} cannot parse. It can report one in a
  * string or comment, but misses none.
  */
 final class DatabaseReferences {

@@ -21,11 +21,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the definitions of a source database, and lists all that prevents its import. Used for one inspection. */
 public final class SourceInspector {
@@ -44,6 +46,9 @@ public final class SourceInspector {
     /** An import's record has this text if its source had a filter at the start, so it must not change. */
     private static final String FILTER_WARNING =
             "the binary log has a filter, which can omit DDL such as TRUNCATE, so 'quorate import complete' compares every row";
+
+    /** An import's record has this text after each view or stored program that it may omit, so it must not change. */
+    private static final String OMITTED_SUFFIX = " is not imported";
 
     private final SourceConnection connection;
     private final String database;
@@ -64,11 +69,11 @@ public final class SourceInspector {
         readPrivileges();
     }
 
-    /** Returns the schema, or throws {@link ImportException} with every problem. */
-    public SourceSchema readSchema(ImportApi.StartRequest request, int maxIndexCount) {
+    /** Returns what {@code imported} lacks, or all if that is null, or throws {@link ImportException} with every problem. */
+    public SourceSchema readSchema(ImportApi.StartRequest request, @Nullable SourceSchema imported, int maxIndexCount) {
         checkSettings();
         checkPrivileges();
-        findCompletionObstacle().ifPresent(problems::add);
+        findMissingLockPrivilege().ifPresent(problems::add);
         String gtids = connection.readExecutedGtids().toString();
         String collationName = listSchemaRows("DEFAULT_COLLATION_NAME", "SCHEMATA", "SCHEMA_NAME").stream()
                 .map(List::getFirst)
@@ -79,7 +84,8 @@ public final class SourceInspector {
         if (collation.isEmpty()) {
             problems.add("the default collation %s of the database is not supported".formatted(collationName));
         }
-        List<SourceSchema.Table> tables = readTables().stream()
+        Set<String> importedNames = listNames(imported == null ? List.of() : imported.parseTables());
+        List<SourceSchema.Table> tables = readTables(name -> !importedNames.contains(name)).stream()
                 .map(table -> new SourceSchema.Table(
                         FloatDefaults.restoreDigits(connection, database, table.statement()),
                         table.rowCount(),
@@ -95,9 +101,9 @@ public final class SourceInspector {
             problems.add(
                     "the tables have %d indexes, and the group can take %d more".formatted(indexCount, maxIndexCount));
         }
-        listOtherObjects().forEach(object -> {
+        listNewObjects(imported == null ? List.of() : imported.warnings()).forEach(object -> {
             if (request.tablesOnly()) {
-                warnings.add(object + " is not imported");
+                warnings.add(object + OMITTED_SUFFIX);
             } else {
                 problems.add(object + " cannot be imported; --tables-only proceeds without it");
             }
@@ -124,15 +130,14 @@ public final class SourceInspector {
         }
     }
 
-    /** Returns the current tables, and stops the import unless their definitions are those of {@code expectedTables}. */
+    /** Returns the current state of {@code expectedTables}, and stops the import if a definition has changed. */
     public List<SourceTable> readUnchangedTables(List<SourceTable> expectedTables) {
-        List<SourceTable> tables = readTables().stream()
+        List<SourceTable> tables = readTables(listNames(expectedTables)::contains).stream()
                 .map(table -> new SourceTable(database, table.statement()))
                 .toList();
         Map<String, String> expected = formatDefinitions(expectedTables);
         Map<String, String> actual = formatDefinitions(tables);
-        Stream.concat(expected.keySet().stream(), actual.keySet().stream())
-                .distinct()
+        expected.keySet().stream()
                 .filter(name -> !Objects.equals(expected.get(name), actual.get(name)))
                 .forEach(name -> problems.add("table " + name + " was created, altered or dropped"));
         if (!problems.isEmpty()) {
@@ -142,7 +147,30 @@ public final class SourceInspector {
     }
 
     /** Returns what the operator must correct before the completion, and cannot once the source is read-only. */
-    public Optional<String> findCompletionObstacle() {
+    public Optional<String> findCompletionObstacle(SourceSchema schema, List<SourceTable> tables) {
+        List<String> additions = listAdditions(schema, tables);
+        return additions.isEmpty()
+                ? findMissingLockPrivilege()
+                : Optional.of(
+                        "the source database has changed since the start: it has %s; repeat 'quorate import start', or drop that there"
+                                .formatted(String.join(", ", additions)));
+    }
+
+    /** Describes the tables, views and stored programs that are not in {@code schema}, which has {@code tables}. */
+    public List<String> listAdditions(SourceSchema schema, List<SourceTable> tables) {
+        Set<String> importedNames = listNames(tables);
+        Stream<String> newTables = listSchemaRows("TABLE_NAME, TABLE_TYPE", "TABLES", "TABLE_SCHEMA").stream()
+                .filter(row -> row.get(1).equals("BASE TABLE") && !importedNames.contains(row.get(0)))
+                .map(row -> "table " + row.get(0));
+        return Stream.concat(newTables, listNewObjects(schema.warnings()).stream())
+                .toList();
+    }
+
+    private static Set<String> listNames(List<SourceTable> tables) {
+        return tables.stream().map(SourceTable::getName).collect(Collectors.toSet());
+    }
+
+    private Optional<String> findMissingLockPrivilege() {
         return privileges.contains("LOCK TABLES")
                 ? Optional.empty()
                 : Optional.of("the source account lacks the privilege LOCK TABLES");
@@ -238,13 +266,13 @@ public final class SourceInspector {
         return ("," + names + ",").contains("," + database + ",");
     }
 
-    private List<SourceSchema.Table> readTables() {
+    private List<SourceSchema.Table> readTables(Predicate<String> isSelected) {
         List<SourceSchema.Table> tables = new ArrayList<>();
         for (List<String> row : listSchemaRows(
                 "TABLE_NAME, TABLE_TYPE, ENGINE, IFNULL(TABLE_ROWS, 0), IFNULL(AVG_ROW_LENGTH, 0)",
                 "TABLES",
                 "TABLE_SCHEMA")) {
-            if (!row.get(1).equals("BASE TABLE")) {
+            if (!row.get(1).equals("BASE TABLE") || !isSelected.test(row.get(0))) {
                 continue;
             }
             String statement = connection
@@ -310,7 +338,8 @@ public final class SourceInspector {
         return text.chars().filter(character -> character == '?').count();
     }
 
-    private List<String> listOtherObjects() {
+    /** Lists the views and stored programs whose omission {@code knownWarnings} do not report. */
+    private List<String> listNewObjects(List<String> knownWarnings) {
         return Stream.of(
                         listSchemaRows("'view', TABLE_NAME", "VIEWS", "TABLE_SCHEMA"),
                         listSchemaRows("'trigger', TRIGGER_NAME", "TRIGGERS", "TRIGGER_SCHEMA"),
@@ -318,6 +347,7 @@ public final class SourceInspector {
                         listSchemaRows("'event', EVENT_NAME", "EVENTS", "EVENT_SCHEMA"))
                 .flatMap(List::stream)
                 .map(row -> String.join(" ", row))
+                .filter(object -> !knownWarnings.contains(object + OMITTED_SUFFIX))
                 .toList();
     }
 

@@ -3,6 +3,8 @@ package io.quorate.importer.source;
 import static io.quorate.schema.SqlQuoting.quoteIdentifier;
 import static java.util.stream.Collectors.joining;
 
+import com.github.shyiko.mysql.binlog.GtidSet;
+import com.github.shyiko.mysql.binlog.event.MySqlGtid;
 import io.quorate.schema.Collation;
 import io.quorate.schema.Column;
 import io.quorate.schema.RowIdColumn;
@@ -34,6 +36,7 @@ public final class SourceTable {
     private final TableDefinition definition;
     private final long autoIncrement;
     private final boolean jsonAsText;
+    private final @Nullable GtidSet precedingGtids;
     private final List<Column> columns;
     private final RowCodec rowCodec;
     private final KeyCodec keyCodec;
@@ -41,10 +44,11 @@ public final class SourceTable {
 
     /** {@code statement} is the result of SHOW CREATE TABLE in UTC. */
     public SourceTable(String database, String statement) {
-        this(database, statement, false);
+        this(database, statement, false, null);
     }
 
-    SourceTable(String database, String statement, boolean jsonAsText) {
+    SourceTable(String database, String statement, boolean jsonAsText, @Nullable String precedingGtids) {
+        this.precedingGtids = precedingGtids == null ? null : new GtidSet(precedingGtids);
         this.jsonAsText = jsonAsText;
         CreateTable create = (CreateTable) DdlParser.parseStatement(statement, database);
         definition = create.buildDefinition(Collation.DEFAULT, ZoneOffset.UTC);
@@ -82,6 +86,11 @@ public final class SourceTable {
     /** Returns whether a value in a JSON document may lose a type that the document's text does not show. */
     boolean readsJsonAsText() {
         return jsonAsText;
+    }
+
+    /** Returns whether the table joined the import after the transaction {@code gtid}, whose effects its copy has. */
+    boolean isAddedAfter(MySqlGtid gtid) {
+        return precedingGtids != null && new GtidSet(gtid.toString()).isContainedWithin(precedingGtids);
     }
 
     public boolean isKeyless() {

@@ -6,7 +6,7 @@ import java.util.List;
 
 /** The admin API for the imports of one group, served by its primary. Every command can be repeated. */
 public final class ImportApi {
-    /** For an unfinished import with the same id, replaces its source and rate limit, and resumes it if it has failed. */
+    /** For an unfinished import with the same id, replaces its source and rate limit, adds new tables, and resumes it if it has failed. */
     public static final Endpoint<StartRequest, ImportStatus> START =
             Endpoint.ofCommand("import/start", StartRequest.class, ImportStatus.class);
 
