@@ -1,5 +1,6 @@
 package io.quorate.node;
 
+import org.junit.jupiter.api.Test;
 import static io.quorate.testing.ClusterFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -50,10 +51,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Upgrades a cluster of each earlier release one process at a time, under load and during migrations. */
+/** Upgrades a cluster of the previous release one process at a time, under load and during migrations. */
 @EnabledIfEnvironmentVariable(named = RollingUpgradeIT.RELEASE_VARIABLE, matches = ".+")
 class RollingUpgradeIT {
-    /** The directories of the releases, separated by colons. */
+    /** The directory of that release. */
     static final String RELEASE_VARIABLE = "QUORATE_PREVIOUS_RELEASE";
 
     private static final LoadSettings LOAD = LoadSettings.PEAK.withRates(300, 300);
@@ -65,11 +66,6 @@ class RollingUpgradeIT {
     private final PortReservation ports = PortReservation.reservePorts(1);
     private LocalCluster cluster;
     private GroupAdmin admin;
-    private String releaseDirectory;
-
-    static String[] listReleaseDirectories() {
-        return System.getenv(RELEASE_VARIABLE).split(File.pathSeparator, -1);
-    }
 
     @AfterEach
     void destroyCluster() {
@@ -81,10 +77,9 @@ class RollingUpgradeIT {
         }
     }
 
-    @ParameterizedTest
-    @MethodSource("listReleaseDirectories")
-    void keepsEveryWriteAndRaisesGroupVersionAfterLastNode(String release) throws Throwable {
-        RunningGroup group = startCluster(release);
+    @Test
+    void keepsEveryWriteAndRaisesGroupVersionAfterLastNode() throws Throwable {
+        RunningGroup group = startCluster();
         TableModel model = new TableModel(TableShape.ORDERS, TableChange.MAIN_JOB, ROW_COUNT, 1);
         try (TableWorkload workload = TableWorkload.loadTable(group.getEndpoints(), model, LOAD)) {
             try (Traffic _ = workload.startTraffic(LOAD)) {
@@ -97,10 +92,9 @@ class RollingUpgradeIT {
     }
 
     /** The earlier release takes no epochs from the clock, so its recovery has the lower ones. */
-    @ParameterizedTest
-    @MethodSource("listReleaseDirectories")
-    void followsLaterRecoveryByEarlierRelease(String release) throws Exception {
-        startCluster(release);
+    @Test
+    void followsLaterRecoveryByEarlierRelease() throws Exception {
+        startCluster();
         upgradeProcess("g1-n1");
         List.of("g1-n2", "g1-n3", "g1-n4", "g1-n5")
                 .forEach(id -> cluster.getProcess(id).kill());
@@ -131,8 +125,7 @@ class RollingUpgradeIT {
                 .call(cluster.getConfig().getNode(id).httpAddress(), endpoint, Empty.INSTANCE, ClusterFixture.TIMEOUT);
     }
 
-    private RunningGroup startCluster(String release) throws IOException, InterruptedException {
-        releaseDirectory = release;
+    private RunningGroup startCluster() throws IOException, InterruptedException {
         Path clusterDirectory = Files.createDirectory(directory.resolve("cluster"));
         ClusterConfig config =
                 new LocalTopology(1, 1, 0, MemoryProfile.SMALL, ports.getLayout()).createConfig(clusterDirectory);
@@ -152,8 +145,6 @@ class RollingUpgradeIT {
                 () -> admin.readGroup().listStatuses().stream()
                         .allMatch(status -> status.appliedIndex() > ReplicationSettings.DEFAULT.maxPromotionBacklog()));
         promoteNode("g1-n5");
-        // Release 0.1.0 reports no group version.
-        int oldVersion = listAppliedVersions().stream().max(Integer::compare).orElse(1);
         admin.startPostponedMigration("old-primary", rewrite, ROW_COUNT / 10);
         upgradeProcess("g1-n1");
         restartWithEmptyDisk("g1-n1", () -> cluster.startProcess("g1-n1", ClusterFixture.TIMEOUT));
@@ -175,7 +166,7 @@ class RollingUpgradeIT {
                 () -> admin.readMigration("across-versions").isAwaitingCompletion());
         upgradeProcess("g1-n4");
         promoteNode("g1-n2");
-        assertThat(listAppliedVersions()).hasSize(oldVersion == 1 ? 4 : 5).containsOnly(oldVersion);
+        assertThat(listAppliedVersions()).hasSize(5).containsOnly(GroupVersion.V3.getNumber());
         restartWithEmptyDisk(
                 "g1-n5", () -> runPreviousRelease("local", "start-node", "--dir=" + cluster.getDirectory(), "g1-n5"));
 
@@ -199,7 +190,6 @@ class RollingUpgradeIT {
                 .map(GroupView.NodeView::status)
                 .filter(Objects::nonNull)
                 .map(NodeStatus::groupVersion)
-                .filter(Objects::nonNull)
                 .map(NodeStatus.Versions::applied)
                 .toList();
     }
@@ -286,7 +276,7 @@ class RollingUpgradeIT {
 
     private void runPreviousRelease(String... arguments) throws IOException, InterruptedException {
         List<String> command = new ArrayList<>(List.of(arguments));
-        command.addFirst(Path.of(releaseDirectory, "bin", "quorate").toString());
+        command.addFirst(Path.of(System.getenv(RELEASE_VARIABLE), "bin", "quorate").toString());
         Path output = directory.resolve("output");
         int exitCode = new ProcessBuilder(command)
                 .redirectErrorStream(true)

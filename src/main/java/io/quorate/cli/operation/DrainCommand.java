@@ -61,7 +61,7 @@ public final class DrainCommand extends NodeSelectionCommand {
         List<NodeView> nodesWithSpace = group.listVoters().stream()
                 .filter(node -> node.isAvailable() || isSelected(node.member()))
                 .filter(node -> node.status() != null
-                        && !Boolean.TRUE.equals(node.status().resources().diskAlmostFull()))
+                        && !node.status().resources().diskAlmostFull())
                 .toList();
         List<String> remaining = nodesWithSpace.stream()
                 .filter(node -> !isSelected(node.member()))

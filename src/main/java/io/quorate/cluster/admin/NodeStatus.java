@@ -85,20 +85,17 @@ public record NodeStatus(
     /**
      * The resources of the node and its host.
      *
-     * @param diskAlmostFull whether less than the reserve is free, so that the node allows no growth; null on a node of an
-     *     earlier release
-     * @param logStalled whether an fsync of the log hangs, so that the node acknowledges no writes; null on a node of an
-     *     earlier release
-     * @param tablesStalled whether a read of the tables' disk hangs, so that routers avoid the node; null on a node of an
-     *     earlier release
+     * @param diskAlmostFull whether less than the reserve is free, so that the node allows no growth
+     * @param logStalled whether an fsync of the log hangs, so that the node acknowledges no writes
+     * @param tablesStalled whether a read of the tables' disk hangs, so that routers avoid the node
      * @param hostLoad null if the node cannot measure it
      */
     public record Resources(
             long diskFreeBytes,
             long diskTotalBytes,
-            @Nullable Boolean diskAlmostFull,
-            @Nullable Boolean logStalled,
-            @Nullable Boolean tablesStalled,
+            boolean diskAlmostFull,
+            boolean logStalled,
+            boolean tablesStalled,
             Instant certificateExpiry,
             @Nullable HostLoad hostLoad) {}
 
@@ -115,11 +112,11 @@ public record NodeStatus(
     }
 
     public boolean hasStalledLog() {
-        return Boolean.TRUE.equals(resources.logStalled());
+        return resources.logStalled();
     }
 
     public boolean hasStalledTables() {
-        return Boolean.TRUE.equals(resources.tablesStalled());
+        return resources.tablesStalled();
     }
 
     /** Returns whether the node is verified, serves and does not lag. */

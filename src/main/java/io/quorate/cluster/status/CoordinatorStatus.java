@@ -41,7 +41,7 @@ public final class CoordinatorStatus {
                 return client.call(coordinator.httpAddress(), LIST_ROLLOUT_PROBLEMS, Empty.INSTANCE, REQUEST_TIMEOUT)
                         .problems();
             } catch (OperationException e) {
-                // It has just stopped, or runs release 0.1.0.
+                // It has just stopped.
             }
         }
         return List.of();

@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Tells peers the newest group version that this node supports. On the primary, it logs that version once every member
- * has reported it in one round of requests. A node of release 0.1.0 lacks this service and closes the connection.
+ * has reported it in one round of requests.
  */
 public final class GroupUpgrader {
     private static final Logger LOG = LoggerFactory.getLogger(GroupUpgrader.class);

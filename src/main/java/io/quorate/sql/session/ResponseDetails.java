@@ -29,7 +29,6 @@ record ResponseDetails(String summary, Diagnostics diagnostics, boolean clearsDa
         ByteWriter writer = new ByteWriter();
         writer.writeString(summary);
         diagnostics.createExcerpt().write(writer);
-        // Earlier releases neither write nor read this field.
         if (clearsDatabase) {
             writer.writeBoolean(true);
         }

@@ -154,7 +154,6 @@ final class SessionState {
                 || !longProducts.isEmpty()
                 || !connectionCollationVariables.isEmpty()
                 || !replacedOverrides.isEmpty()) {
-            // Earlier releases ignore these sections.
             writeValues(
                     variableCollations.entrySet().stream()
                             .collect(Collectors.toMap(
