@@ -25,3 +25,33 @@ existing check. `group create` waits for the entry, so a new group never refuses
 
 `RollingUpgradeIT` runs both releases together under load, with a migration under a primary of each release and one across the
 raise.
+
+## Only the previous release runs beside this one
+
+Three group versions caused about 40 conditions, most of which only let a node of 0.1.0 or 6b45cd6 stay in a running group. Rolling upgrades now start
+from 0.2.0. What reads stored data stays: the decoders, and the apply rules for a log tail that was written at version 1 or 2.
+
+**Refusing an older peer.** All releases send the same hello, and a new field would make 0.2.0 close the connection. But only 0.2.0 and later announce their
+address as the next frame, so a connection is now unused until that announcement. Closing it was the first idea; the old node reconnects at once after an
+established connection, which would be a loop of TLS handshakes. It stays open and ignored, with one error in the log.
+
+**Raising an older group.** Every peer that can acknowledge an entry supports version 3, so the primary needs no round of requests. It logs version 3 while
+its role is still `STARTING`. Hiding the role outside the protocol was the alternative, and would have let the status and the clients disagree. New groups take the same path.
+
+**Builds of 0.1.0 start again.** `0.1.0-cut-over.zip` is a directory of that release whose tables are from before a cut-over, and whose log has the cut-over
+and later writes. It was made by stopping a node with a ready build, saving `tables/` and `migrations/`, completing the migration, killing the node and putting both back.
+`ReleasedDataIT` finds every row after the rebuild.
+
+Kept, although the review proposed to delete them:
+
+| Code | Reason |
+|---|---|
+| `Task.Kind.IMPORT_PARTS`, `IMPORT_VERIFICATION` | 0.2.0 may have stored them for a build that it took over. |
+| The version checks in `KeyspaceMover` and `Store.openGeneration` | They keep a store of version 1 or 2 in the layout that its version promises. |
+| The optional sections of `SessionState` and `ResponseDetails` | 0.2.0 omits them when they are empty. |
+| `GroupVersion.getExpressionVersion` | Tests define the stored expressions of version 2 through it. |
+| The messages that name a process of 0.1.0 in `status` and `credentials` | They are the error for an unsupported upgrade. |
+
+Changed tests, each because its old behavior no longer exists: `SessionTest` and `TestLog` (a lock grant is always logged, so the log refuses entries without a majority;
+a result always has its details), `EvaluationBudgetTest` (a build survives a crash at every version), `TableFilesTest` (indexes are always partitioned), `SnapshotTransferTest`,
+`MigrationStartTest`, `MigrationControllerTest`, `ConversionVersionTest` and `DroppedKeyValuesTest` (no primary plans below version 3), and `RollingUpgradeIT` (one release).

@@ -1,6 +1,5 @@
 package io.quorate.node;
 
-import org.junit.jupiter.api.Test;
 import static io.quorate.testing.ClusterFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -36,7 +35,6 @@ import io.quorate.workload.table.TableChange;
 import io.quorate.workload.table.TableLayout;
 import io.quorate.workload.table.TableModel;
 import io.quorate.workload.table.TableShape;
-import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,11 +43,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.MethodSource;
 
 /** Upgrades a cluster of the previous release one process at a time, under load and during migrations. */
 @EnabledIfEnvironmentVariable(named = RollingUpgradeIT.RELEASE_VARIABLE, matches = ".+")
@@ -276,7 +273,8 @@ class RollingUpgradeIT {
 
     private void runPreviousRelease(String... arguments) throws IOException, InterruptedException {
         List<String> command = new ArrayList<>(List.of(arguments));
-        command.addFirst(Path.of(System.getenv(RELEASE_VARIABLE), "bin", "quorate").toString());
+        command.addFirst(
+                Path.of(System.getenv(RELEASE_VARIABLE), "bin", "quorate").toString());
         Path output = directory.resolve("output");
         int exitCode = new ProcessBuilder(command)
                 .redirectErrorStream(true)

@@ -60,8 +60,8 @@ public final class DrainCommand extends NodeSelectionCommand {
     private void requireRemainingSpace(GroupView group) {
         List<NodeView> nodesWithSpace = group.listVoters().stream()
                 .filter(node -> node.isAvailable() || isSelected(node.member()))
-                .filter(node -> node.status() != null
-                        && !node.status().resources().diskAlmostFull())
+                .filter(node ->
+                        node.status() != null && !node.status().resources().diskAlmostFull())
                 .toList();
         List<String> remaining = nodesWithSpace.stream()
                 .filter(node -> !isSelected(node.member()))
