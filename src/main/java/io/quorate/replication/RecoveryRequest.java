@@ -1,6 +1,7 @@
 package io.quorate.replication;
 
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -9,4 +10,11 @@ import java.util.Map;
  * @param time selects the epoch range of the {@link Succession successor}
  * @param descriptors the {@link Member#descriptor} of each node of the successor; the recovering node may be omitted
  */
-public record RecoveryRequest(Instant time, Map<NodeId, String> descriptors) {}
+public record RecoveryRequest(Instant time, Map<NodeId, String> descriptors, LineageEncoder lineageEncoder) {
+    /** Records in the successor's log which group it continues. */
+    @FunctionalInterface
+    public interface LineageEncoder {
+        /** Returns the payloads of the successor's first entries. It keeps those of {@code groupId} up to {@code lastIndex}. */
+        List<byte[]> encodeEntries(long groupId, long lastIndex);
+    }
+}

@@ -9,6 +9,7 @@ import io.quorate.schema.TableDefinition;
 import io.quorate.store.catalog.Catalog;
 import io.quorate.store.catalog.CatalogChange;
 import io.quorate.store.catalog.CatalogEditor;
+import io.quorate.store.payload.Ancestor;
 import io.quorate.store.payload.CatalogEntry;
 import io.quorate.store.payload.CheckEntry;
 import io.quorate.store.payload.PayloadHeader;
@@ -134,6 +135,7 @@ public final class Applier {
                 case CHECK -> applyCheckEntry(index, header, CheckEntry.decode(body));
                 case GROUP_VERSION -> raiseGroupVersion(index, GroupVersion.fromNumber(body.readByte()));
                 case RETENTION_HOLD -> changeRetentionHold(RetentionHold.Change.decode(body));
+                case ANCESTOR -> addAncestor(Ancestor.decodeEntry(body));
                 case MIGRATION, ACCOUNT, IMPORT, GROUP_NAME ->
                     requireNonNull(handlers.get(kind), () -> "no handler for payload kind " + kind)
                             .applyEntry(index, body, batch);
@@ -191,6 +193,12 @@ public final class Applier {
             groupVersion = version;
             store.getMaintenance().scheduleSpareCreation(store.getGeneration());
         }
+        return ApplyResult.APPLIED;
+    }
+
+    private ApplyResult addAncestor(Ancestor ancestor) {
+        groupVersion.requireAtLeast(GroupVersion.V4, "The lineage");
+        LineageRecords.addAncestor(ancestor, batch);
         return ApplyResult.APPLIED;
     }
 

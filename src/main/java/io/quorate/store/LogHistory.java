@@ -7,6 +7,8 @@ import io.quorate.schema.DefinitionCodec;
 import io.quorate.schema.TableDefinition;
 import io.quorate.store.catalog.CatalogTransition;
 import io.quorate.store.catalog.CatalogTransition.TableLayout;
+import io.quorate.store.payload.Ancestor;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -72,5 +74,10 @@ public final class LogHistory {
     /** Returns the stored form of the history and the retention holds, for a comparison between nodes. */
     public SortedMap<String, byte[]> listRecords() {
         return version.listMetadata(HistoryKeys.PREFIX);
+    }
+
+    /** Returns the groups that preceded this one, oldest first. Recoveries and restores by 0.2.0 or earlier are missing. */
+    public List<Ancestor> listAncestors() {
+        return LineageRecords.decodeLineage(version.listMetadata(LineageRecords.KEY_PREFIX));
     }
 }

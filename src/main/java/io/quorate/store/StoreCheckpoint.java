@@ -2,7 +2,9 @@ package io.quorate.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.quorate.store.payload.Ancestor;
 import java.nio.file.Path;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -29,11 +31,20 @@ public record StoreCheckpoint(Path directory) {
 
     /** Durably replaces each replicated metadata record whose key starts with {@code prefix}. */
     public void updateMetadata(String prefix, UnaryOperator<byte[]> update) {
+        writeBatch((database, batch) -> database.listMetadata(prefix)
+                .forEach((key, record) -> batch.putMetadata(prefix + key, update.apply(record))));
+    }
+
+    /** Durably extends the lineage of a backup that is being restored. */
+    public void addAncestor(Ancestor ancestor) {
+        writeBatch((_, batch) -> LineageRecords.addAncestor(ancestor, batch));
+    }
+
+    private void writeBatch(BiConsumer<Database, Batch> changes) {
         var _ = callGeneration(false, generation -> {
             Database database = generation.database();
             Batch batch = new Batch();
-            database.listMetadata(prefix)
-                    .forEach((key, record) -> batch.putMetadata(prefix + key, update.apply(record)));
+            changes.accept(database, batch);
             database.write(batch);
             database.flush();
             return true;

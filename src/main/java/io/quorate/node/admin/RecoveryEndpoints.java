@@ -15,8 +15,11 @@ import io.quorate.replication.MembershipChange;
 import io.quorate.replication.NodeId;
 import io.quorate.replication.RecoveryRequest;
 import io.quorate.replication.Role;
+import io.quorate.store.GroupVersion;
+import io.quorate.store.payload.Ancestor;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
@@ -39,7 +42,8 @@ public final class RecoveryEndpoints {
                     .forEach(member -> descriptors.put(new NodeId(member.id()), encodeValidDescriptor(member)));
             checks.runRecovery(() -> GroupOperations.waitForSuccess(
                     "recovery",
-                    replica.recoverGroup(new RecoveryRequest(SuccessionClock.waitForNextSecond(), descriptors)),
+                    replica.recoverGroup(new RecoveryRequest(
+                            SuccessionClock.waitForNextSecond(), descriptors, RecoveryEndpoints::encodeLineageEntries)),
                     Deadline.after(TIMEOUT)));
         });
         routes.addAction(
@@ -52,6 +56,11 @@ public final class RecoveryEndpoints {
                         snapshots
                                 .submitRequest(new NodeId("backup " + request.transferId()), request.payload())
                                 .join()));
+    }
+
+    /** The recovering node is the only voter, so it need not ask which version the others support. */
+    private static List<byte[]> encodeLineageEntries(long groupId, long lastIndex) {
+        return List.of(GroupVersion.V4.encodeEntry(), new Ancestor(groupId, lastIndex).encodeEntry());
     }
 
     private static void changeMembership(Replica replica, RecoveryApi.MembershipRequest request) {

@@ -58,6 +58,9 @@ public record BackupManifest(
 
     public BackupManifest {
         Stream.of(group, node, createdAt, files, tables).forEach(Objects::requireNonNull);
+        if (groupId != null && !groupId.matches("[0-9a-f]{16}")) {
+            throw new IllegalArgumentException("group_id=" + groupId + ", expected 16 hexadecimal digits");
+        }
     }
 
     /** One file in {@link #getTablesDirectory}. */

@@ -18,6 +18,7 @@ import io.quorate.replication.Succession;
 import io.quorate.store.PreparedSnapshot;
 import io.quorate.store.StoreCheckpoint;
 import io.quorate.store.StoreOptions;
+import io.quorate.store.payload.Ancestor;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -25,6 +26,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
@@ -77,6 +79,11 @@ public final class Backups {
             }
             syncFiles(copy, manifest);
             StoredMigrations.pauseUnfinished(new StoreCheckpoint(copy));
+            String parentId = manifest.groupId();
+            new StoreCheckpoint(copy)
+                    .addAncestor(new Ancestor(
+                            parentId == null ? Ancestor.UNKNOWN_GROUP_ID : HexFormat.fromHexDigitsToLong(parentId),
+                            manifest.logIndex()));
             PreparedSnapshot snapshot = storage.getStore().prepareSnapshot(copy);
             Membership membership = Succession.createMembership(
                     new NodeId(node.id()),

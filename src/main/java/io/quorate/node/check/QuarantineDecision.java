@@ -1,5 +1,6 @@
 package io.quorate.node.check;
 
+import io.quorate.base.Majority;
 import io.quorate.cluster.admin.check.Finding;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,7 +35,8 @@ record QuarantineDecision(Map<String, String> reasons, List<Finding> exemptFindi
                 Set<String> remaining = new TreeSet<>(intactVoters);
                 boolean wasIntact = remaining.remove(node);
                 boolean isReplaceable = remaining.stream().anyMatch(damage::containsKey)
-                        && (finding.kind() == Finding.Kind.DIFFERS || 2 * remaining.size() > voters.size());
+                        && (finding.kind() == Finding.Kind.DIFFERS
+                                || Majority.isReached(remaining.size(), voters.size()));
                 if (isReplaceable || !wasIntact) {
                     intactVoters.remove(node);
                     decision.reasons.putIfAbsent(node, finding.formatDescription());

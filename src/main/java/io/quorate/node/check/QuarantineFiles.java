@@ -3,6 +3,7 @@ package io.quorate.node.check;
 import io.quorate.cluster.AtomicFiles;
 import io.quorate.cluster.OperationException;
 import io.quorate.cluster.admin.Json;
+import io.quorate.node.DataDirectory;
 import io.quorate.platform.Directories;
 import io.quorate.store.Store;
 import io.quorate.store.StoreException;
@@ -79,6 +80,6 @@ record QuarantineFiles(Path dataDirectory) {
     }
 
     private Path getMarkerFile() {
-        return dataDirectory.resolve("quarantined.json");
+        return new DataDirectory(dataDirectory).getQuarantineMarker();
     }
 }

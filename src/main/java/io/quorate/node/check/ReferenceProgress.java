@@ -1,5 +1,6 @@
 package io.quorate.node.check;
 
+import io.quorate.base.Majority;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.Set;
@@ -41,7 +42,8 @@ final class ReferenceProgress {
         }
         pendingNodes.removeIf(node -> coveredNodes.contains(node) && !damage.getOrDefault(node, true));
         if (previousNodes == null
-                && 2 * voters.stream().filter(pendingNodes::contains).count() >= voters.size()) {
+                && Majority.isBlockedBy(
+                        voters.stream().filter(pendingNodes::contains).count(), voters.size())) {
             // The failure of a minority could leave only nodes that must not be promoted.
             return reference;
         }

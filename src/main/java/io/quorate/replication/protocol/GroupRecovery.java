@@ -25,7 +25,7 @@ final class GroupRecovery {
     private final NodeContext node;
     private @Nullable NodeId successorMember;
     private @Nullable Consumer<OperationResult> pendingRequest;
-    private RecoveryRequest request = new RecoveryRequest(Instant.EPOCH, Map.of());
+    private RecoveryRequest request = new RecoveryRequest(Instant.EPOCH, Map.of(), (_, _) -> List.of());
     private long requestDeadlineMillis;
 
     GroupRecovery(NodeContext node) {
@@ -94,15 +94,18 @@ final class GroupRecovery {
         }
         Membership membership = Succession.createMembership(node.id, descriptors);
         LocalLog log = node.log;
+        List<byte[]> lineagePayloads = request.lineageEncoder()
+                .encodeEntries(node.getGroupId(), Math.max(node.appliedIndex, log.getLastIndex()));
         // The identity changes first: after a crash between these steps, no old member accepts the new entries.
         log.saveState(Succession.createRestoredState(
                 node.getEpoch(), request.time(), log.getState().base(), node.random));
         if (node.appliedIndex > log.getLastIndex()) {
-            log.reset(new LogBase(new LogPosition(node.getEpoch(), node.appliedIndex), membership));
-        } else {
-            log.append(EntryKind.EPOCH_START, new byte[0]);
-            log.append(EntryKind.MEMBERSHIP, membership.encode());
+            log.reset(new LogBase(new LogPosition(node.getEpoch(), node.appliedIndex), node.getMembership()));
         }
+        log.append(EntryKind.EPOCH_START, new byte[0]);
+        lineagePayloads.forEach(payload -> log.append(EntryKind.DATA, payload));
+        // The membership comes last, so that a group that can serve has its lineage.
+        log.append(EntryKind.MEMBERSHIP, membership.encode());
         return null;
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.quorate.replication.OperationResult;
 import io.quorate.replication.RecoveryRequest;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -97,7 +98,7 @@ abstract class GroupScenario {
     }
 
     OperationResult recoverGroup(Machine source, Instant recoveryTime) {
-        return recoverGroup(source, new RecoveryRequest(recoveryTime, Map.of()));
+        return recoverGroup(source, new RecoveryRequest(recoveryTime, Map.of(), (_, _) -> List.of()));
     }
 
     OperationResult recoverGroup(Machine source, RecoveryRequest request) {

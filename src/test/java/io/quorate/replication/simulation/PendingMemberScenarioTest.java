@@ -20,7 +20,8 @@ class PendingMemberScenarioTest extends GroupScenario {
         List.of(n2, n3, n4, n5).forEach(Machine::crash);
         RecoveryRequest request = new RecoveryRequest(
                 RECOVERY_TIME,
-                group.machines.stream().collect(Collectors.toMap(machine -> machine.id, Machine::toString)));
+                group.machines.stream().collect(Collectors.toMap(machine -> machine.id, Machine::toString)),
+                (_, _) -> List.of());
         assertThat(recoverGroup(n1, request).outcome()).isEqualTo(COMPLETED);
     }
 
