@@ -184,7 +184,7 @@ public record DataDirectory(Path root) {
     }
 
     private static List<Path> listContent(Path directory) throws IOException {
-        if (!Files.exists(directory)) {
+        if (!Files.exists(directory) || Files.isRegularFile(directory)) {
             return List.of();
         }
         return Directories.listChildren(directory).stream()
