@@ -41,6 +41,7 @@ So does the first start of a `--single-copy` restore in that state.
 |---|---|
 | `UsageIT`, `ReportedIdentityTest`, `ReportedMembershipTest`, `GroupConfigTest` (deleted) | They tested the heuristics. Their histories are rows of `GenerationChoiceTest`, and cases of `MovedNodeIT`. |
 | `RepeatedRecoveryIT` | It expected that use alone returns a group to an earlier recovery, and once that two stay writable. A return now needs `group recover` or an edit of the file. |
+| `GroupRecoveryIT` | Old members are suspended instead of stale. They must now also refuse while the recovered node is stopped. |
 | `RetirementScenarioTest` | The durable retirement on request is gone; it tests the suspension. |
 | `MembershipScenarioTest` | Its expected failure asked for higher epochs despite a slow clock. Epochs no longer choose; see `keepsNamedIdentityBesideMemberWithHigherEpochs`. |
 | `RollingUpgradeIT` | A later recovery by the previous release was dated by an event. Both generations are now refused until the file names one. |

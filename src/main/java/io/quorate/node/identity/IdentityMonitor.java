@@ -62,9 +62,10 @@ public final class IdentityMonitor implements AutoCloseable {
         this.node = node;
         clusterFile = new ClusterFileWatcher(cluster);
         nameRecord = GroupNameRecord.open(node.store());
-        identity = new LocalIdentity(cluster.getGroup(config.group()), node.groupId(), nameRecord::findName);
-        policy = new ServingPolicy(
-                isRestartedSoleMember(node.replica().fetchStatus().join()));
+        GroupConfig group = cluster.getGroup(config.group());
+        identity = new LocalIdentity(group, node.groupId(), nameRecord::findName);
+        policy = new ServingPolicy(group.nodes().size() > 1
+                && isRestartedSoleMember(node.replica().fetchStatus().join()));
         flushedName = nameRecord.findName(node.groupId().getAsLong());
     }
 

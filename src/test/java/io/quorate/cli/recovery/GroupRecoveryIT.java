@@ -3,6 +3,7 @@ package io.quorate.cli.recovery;
 import static io.quorate.cli.recovery.RecoveryFixture.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorate.cluster.NodeConfig;
 import io.quorate.cluster.admin.NodeStatus;
 import io.quorate.testing.ClusterFixture;
 import io.quorate.testing.CommandResult;
@@ -37,20 +38,11 @@ class GroupRecoveryIT {
 
         table.assertWritesAreRefused();
         cluster.getProcess(survivor).kill();
-        cluster.startProcess(survivor);
         oldMembers.parallelStream().forEach(cluster::startProcess);
-        for (String id : oldMembers) {
-            ClusterFixture.waitUntil(
-                    id + " is stale",
-                    () -> cluster.getCluster()
-                            .getClient()
-                            .getAdminClient()
-                            .findStatus(cluster.getConfig().getNode(id).httpAddress(), ClusterFixture.TIMEOUT)
-                            .filter(status -> status.trust() == NodeStatus.Trust.STALE && status.primary() == null)
-                            .isPresent());
-            table.waitForReadRefusal(
-                    cluster.getConfig().getNode(id), "the group was recovered or restored without node " + id);
-        }
+        assertOutOfService(table, oldMembers);
+        cluster.startProcess(survivor);
+        cluster.waitForPrimary(GROUP);
+        assertOutOfService(table, oldMembers);
         assertThat(table.listVoterIds()).containsExactly(survivor);
         assertThat(cluster.runCommand("node", "add", oldMembers.getFirst())
                         .assertExitCode(3)
@@ -64,5 +56,18 @@ class GroupRecoveryIT {
         table.addEmptyNodes(oldMembers.subList(2, 4));
         assertThat(table.listVoterIds()).hasSize(5);
         table.assertCompleteOnEveryMember();
+    }
+
+    private void assertOutOfService(RecoveryFixture table, List<String> ids) {
+        for (String id : ids) {
+            NodeConfig node = cluster.getConfig().getNode(id);
+            table.waitForReadRefusal(node, "the group was recovered or restored without node " + id);
+            assertThat(cluster.getCluster()
+                            .getClient()
+                            .getAdminClient()
+                            .findStatus(node.httpAddress(), ClusterFixture.TIMEOUT))
+                    .map(NodeStatus::state)
+                    .contains(NodeStatus.State.NO_PRIMARY);
+        }
     }
 }
