@@ -59,14 +59,6 @@ public record MigrationPlan(
         return new MigrationPlan(layoutVersion, source, target, autoIncrement, Set.copyOf(extended));
     }
 
-    /** Returns this new plan with the rules of {@code groupVersion}. Throws error 1235 if a member could damage the table. */
-    public MigrationPlan adaptToGroupVersion(GroupVersion groupVersion) {
-        if (mayDamageTable()) {
-            groupVersion.requireAtLeast(GroupVersion.V3, "This change of a key, generated column or CHECK constraint");
-        }
-        return groupVersion.isAtLeast(GroupVersion.V3) ? withRule(Rule.VERSION_3_CONVERSION) : this;
-    }
-
     /** Returns the rules on which all nodes agree for a build that is opened at {@code groupVersion}. */
     public ConversionVersion selectConversionVersion(GroupVersion groupVersion) {
         if (hasRule(Rule.VERSION_3_CONVERSION)) {

@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 public final class DefinitionCodec {
     private static final int FORMAT_VERSION = 1;
 
-    /** Adds SET columns, generated columns, CHECK constraints and undeclared primary keys. It is written only for a table that needs it, so release 0.1.0 can read every other. */
+    /** Adds SET columns, generated columns, CHECK constraints and undeclared primary keys. It is written only for a table that needs it. */
     private static final int EXTENDED_TABLE_FORMAT_VERSION = 2;
 
     /** Adds the version of each stored expression. It is written only for a table with one of group version 3. */
@@ -40,7 +40,7 @@ public final class DefinitionCodec {
     }
 
     /** Returns whether {@code table} has a feature that format version 1 lacks. */
-    public static boolean needsExtendedFormat(TableDefinition table) {
+    private static boolean needsExtendedFormat(TableDefinition table) {
         return !table.checks().isEmpty()
                 || !table.primaryKey().isDeclaredPrimary()
                 || table.columns().stream()

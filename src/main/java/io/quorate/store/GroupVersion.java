@@ -2,10 +2,8 @@ package io.quorate.store;
 
 import io.quorate.schema.ByteWriter;
 import io.quorate.schema.ConversionVersion;
-import io.quorate.schema.DefinitionCodec;
 import io.quorate.schema.ErrorCode;
 import io.quorate.schema.SqlException;
-import io.quorate.schema.TableDefinition;
 import io.quorate.store.payload.PayloadHeader;
 import io.quorate.store.payload.PayloadKind;
 
@@ -25,7 +23,11 @@ public enum GroupVersion {
 
     public static final GroupVersion LATEST = V4;
 
-    private static final String REFUSAL_SUFFIX = "; upgrade every node of the group";
+    /**
+     * The version of the oldest release that may run beside this one. A primary raises its group to it before it serves,
+     * so lower versions only govern how stored entries are applied.
+     */
+    public static final GroupVersion OLDEST_SERVED = V3;
 
     private final int number;
 
@@ -62,24 +64,8 @@ public enum GroupVersion {
         if (!isAtLeast(required)) {
             throw new SqlException(
                     ErrorCode.NOT_SUPPORTED,
-                    "%s needs group version=%d, current version=%d%s"
-                            .formatted(feature, required.number, number, REFUSAL_SUFFIX));
-        }
-    }
-
-    /** Returns whether {@link #requireAtLeast} has thrown {@code error}. */
-    public static boolean isVersionRefusal(SqlException error) {
-        return error.getCode() == ErrorCode.NOT_SUPPORTED && error.getMessage().endsWith(REFUSAL_SUFFIX);
-    }
-
-    /** Throws error 1235 unless every node of a group at this version can read the definition {@code table}. */
-    public void checkTable(TableDefinition table) {
-        if (DefinitionCodec.needsExtendedFormat(table)) {
-            requireAtLeast(
-                    V2,
-                    table.primaryKey().isDeclaredPrimary()
-                            ? "A SET column, generated column or CHECK constraint"
-                            : "A table without a primary key");
+                    "%s needs group version=%d, current version=%d; upgrade every node of the group"
+                            .formatted(feature, required.number, number));
         }
     }
 

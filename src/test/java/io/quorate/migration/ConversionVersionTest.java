@@ -2,7 +2,6 @@ package io.quorate.migration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.quorate.migration.shadow.ShadowPlan;
 import io.quorate.schema.ByteReader;
@@ -56,10 +55,8 @@ class ConversionVersionTest {
         assertThat(plan.mayDamageTable()).isEqualTo(needsVersion3);
         assertThat(plan.needsReplacement(GroupVersion.V3)).isEqualTo(needsVersion3);
         assertThat(plan.needsReplacement(GroupVersion.V2)).isFalse();
-        assertThat(plan.adaptToGroupVersion(GroupVersion.V3).needsReplacement(GroupVersion.V3))
+        assertThat(plan.withRule(MigrationPlan.Rule.VERSION_3_CONVERSION).needsReplacement(GroupVersion.V3))
                 .isFalse();
-        assertThat(catchThrowable(() -> plan.adaptToGroupVersion(GroupVersion.V2)) instanceof SqlException)
-                .isEqualTo(needsVersion3);
     }
 
     @Test

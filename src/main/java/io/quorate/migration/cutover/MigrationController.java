@@ -43,14 +43,9 @@ public final class MigrationController {
      * @param voters all voters, the primary included, if the migration is running
      * @param hasUnnumberedRows whether this primary has begun to number the rows and has not finished
      * @param elapsedTime the time since the submission, by wall clocks; only the first value counts
-     * @param groupVersion the applied version
      */
     public record Observation(
-            Migration migration,
-            List<VoterState> voters,
-            boolean hasUnnumberedRows,
-            Duration elapsedTime,
-            GroupVersion groupVersion) {}
+            Migration migration, List<VoterState> voters, boolean hasUnnumberedRows, Duration elapsedTime) {}
 
     private final String primaryNode;
     private final CutOverDecider decider;
@@ -121,15 +116,12 @@ public final class MigrationController {
         if (mayChangeLaterWrites(migration.spec(), plan)) {
             return new Decision.Rollback(
                     ErrorCode.NOT_SUPPORTED,
-                    "release 0.1.0 started this revert, which could round later writes; upgrade every node, then run 'quorate migration retry "
+                    "release 0.1.0 started this revert, which could round later writes; run 'quorate migration retry "
                             + migration.getId() + "'");
         }
-        if (plan.needsReplacement(observation.groupVersion())) {
+        if (plan.needsReplacement(GroupVersion.OLDEST_SERVED)) {
             conflicts = List.of();
             return new Decision.Requeue();
-        }
-        if (plan.mayDamageTable()) {
-            return new Decision.Wait("this change starts again at group version=3; upgrade every node of the group");
         }
         if (plan.getMethod() == MigrationPlan.Method.METADATA) {
             return controls.allowsCutOver()

@@ -22,7 +22,6 @@ import io.quorate.schema.RowNumberColumn;
 import io.quorate.schema.SqlException;
 import io.quorate.schema.TableDefinition;
 import io.quorate.sql.SqlEngine;
-import io.quorate.store.GroupVersion;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -118,11 +117,7 @@ final class MigrationDriver {
                 : List.of();
         PacedNumbering current = numbering;
         MigrationController.Observation observation = new MigrationController.Observation(
-                migration,
-                voters,
-                current != null && !current.isComplete(),
-                migration.getElapsedTime(Instant.now()),
-                services.migrations().getGroupVersion());
+                migration, voters, current != null && !current.isComplete(), migration.getElapsedTime(Instant.now()));
         controller
                 .decideNextStep(observation, System.nanoTime())
                 .ifPresent(decision -> executeDecision(decision, migration));
@@ -196,11 +191,6 @@ final class MigrationDriver {
                     ? startNumbering(migration, plan)
                     : commitStart(migration, plan);
         } catch (SqlException e) {
-            if (GroupVersion.isVersionRefusal(e)) {
-                // An earlier release may have accepted the migration, which must survive the rolling upgrade.
-                waitReason = e.getMessage();
-                return delayStart();
-            }
             return rollBack(migration, e.getCode(), e.getMessage());
         } catch (RuntimeException e) {
             LOG.error("cannot plan migration {}", migration.getId(), e);
@@ -293,9 +283,7 @@ final class MigrationDriver {
     }
 
     private CompletableFuture<?> commitNumberingCheckpoint(Migration migration, byte[] nextKey) {
-        return services.migrations().getGroupVersion().isAtLeast(GroupVersion.V2)
-                ? commitEntry(new MigrationEntry.NumberingCheckpoint(migration.getId(), migration.attempt(), nextKey))
-                : CompletableFuture.completedFuture(null);
+        return commitEntry(new MigrationEntry.NumberingCheckpoint(migration.getId(), migration.attempt(), nextKey));
     }
 
     private CompletableFuture<?> cutOver(Migration migration, Stage.Running running, List<String> leftOutNodes) {
@@ -345,12 +333,10 @@ final class MigrationDriver {
 
     /** The estimate of a ready build is the number of rows that it has scanned. */
     private long countCopiedRows(Stage.Running running) {
-        return !services.migrations().getGroupVersion().isAtLeast(GroupVersion.V2)
-                ? 0
-                : services.builds().listReports().stream()
-                        .filter(report -> report.buildId() == running.buildId())
-                        .mapToLong(report -> report.progress().estimatedRowCount())
-                        .sum();
+        return services.builds().listReports().stream()
+                .filter(report -> report.buildId() == running.buildId())
+                .mapToLong(report -> report.progress().estimatedRowCount())
+                .sum();
     }
 
     private CompletableFuture<@Nullable Void> rollBack(Migration migration, ErrorCode code, String reason) {

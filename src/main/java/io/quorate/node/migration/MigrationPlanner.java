@@ -169,7 +169,7 @@ final class MigrationPlanner {
 
     MigrationPlan planChange(MigrationSpec spec, Instant time) {
         return recordFormerKey(DataLossRules.addRules(planLayout(spec, time), spec))
-                .adaptToGroupVersion(store.getGroupVersion());
+                .withRule(MigrationPlan.Rule.VERSION_3_CONVERSION);
     }
 
     private MigrationPlan planLayout(MigrationSpec spec, Instant time) {
@@ -198,7 +198,6 @@ final class MigrationPlanner {
         checkDatabase(plan.target().database(), spec);
         checkNameIsAvailable(catalog, plan.target());
         checkConstraintNames(source, plan.target());
-        store.getGroupVersion().checkTable(plan.target());
         TableChange change = new TableChange(source, plan.target());
         boolean addsAutoIncrement = change.addsFirstAutoIncrementColumn();
         boolean numbersRowIds = needsNumberedRowIds(change);
@@ -235,11 +234,8 @@ final class MigrationPlanner {
     /** A rewrite removes the values of every dropped column, so it must not copy them into the row ids. */
     private boolean needsNumberedRowIds(TableChange change) {
         boolean isRewrite = change.target().primaryKey().keyspaceId() == IndexDefinition.UNASSIGNED;
-        return store.getGroupVersion().isAtLeast(GroupVersion.V3)
-                && (change.hidesDroppedKeyColumn()
-                        || (isRewrite
-                                && (RowIdColumn.holdsDroppedColumn(change.target())
-                                        || mayHoldUnrecordedColumn(change))));
+        return change.hidesDroppedKeyColumn()
+                || (isRewrite && (RowIdColumn.holdsDroppedColumn(change.target()) || mayHoldUnrecordedColumn(change)));
     }
 
     /** Nothing records the columns of a key that was hidden before group version 3, so any dropped column may be one. */
@@ -275,7 +271,7 @@ final class MigrationPlanner {
         boolean hidesKey = RowIdColumn.isIn(target)
                 && !RowIdColumn.isIn(source)
                 && !new TableChange(source, target).containsRowNumber(target.primaryKey());
-        return hidesKey && store.getGroupVersion().isAtLeast(GroupVersion.V3)
+        return hidesKey
                 ? new MigrationPlan(
                         plan.layoutVersion(),
                         source,
@@ -321,13 +317,8 @@ final class MigrationPlanner {
         return plan.target().findAutoIncrementPosition() >= 0 && (plan.autoIncrement() != 0 || !keepsColumn);
     }
 
-    private MigrationPlan resetCounter(MigrationPlan plan) {
-        GroupVersion version = store.getGroupVersion();
-        long counter = store.getNextAutoIncrement(plan.source().id());
-        if (counter != 1 && Long.compareUnsigned(counter, plan.autoIncrement()) > 0) {
-            version.requireAtLeast(GroupVersion.V2, "Lowering an AUTO_INCREMENT counter");
-        }
-        return version.isAtLeast(GroupVersion.V2) ? plan.withRule(MigrationPlan.Rule.RESET_AUTO_INCREMENT) : plan;
+    private static MigrationPlan resetCounter(MigrationPlan plan) {
+        return plan.withRule(MigrationPlan.Rule.RESET_AUTO_INCREMENT);
     }
 
     /** A cut-over moves a layout from the targets to the catalog, so they are read in this order. */

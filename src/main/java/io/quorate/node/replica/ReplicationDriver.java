@@ -29,6 +29,7 @@ import io.quorate.replication.message.Envelope;
 import io.quorate.replication.message.Message;
 import io.quorate.replication.protocol.ReplicationEngine;
 import io.quorate.sql.CommitService;
+import io.quorate.store.GroupVersion;
 import io.quorate.store.Store;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -330,6 +331,13 @@ public final class ReplicationDriver implements AutoCloseable {
             state.publishRoleState(roleState);
             commits.handleRoleChange(roleState.role(), cause);
             promotions.recordRoleChange(roleState, cause, feeder.getCommitIndex());
+        }
+
+        @Override
+        public byte @Nullable [] findRequiredPayload() {
+            return store.getGroupVersion().isAtLeast(GroupVersion.OLDEST_SERVED)
+                    ? null
+                    : GroupVersion.OLDEST_SERVED.encodeEntry();
         }
 
         @Override

@@ -113,7 +113,6 @@ final class CatalogChangePlanner {
         try {
             TableDefinition table = create.buildDefinition(
                     catalog.getDatabase(create.table().database()).collation(), context.getTimeZone());
-            groupVersion.checkTable(table);
             return ExpressionVersions.assignVersion(
                     table, create.retainVersion2Expressions(table), groupVersion.getExpressionVersion());
         } catch (SqlException e) {

@@ -56,7 +56,6 @@ public final class DdlExecutor {
             } else if (statement instanceof AlterTable alter) {
                 TableDefinition table = RowNumberColumn.removeFrom(planner.getTable(alter.table()));
                 AlterPlan plan = alter.planChange(table, context.getStartTime(), context.getTimeZone());
-                store.getGroupVersion().checkTable(plan.target());
                 if (context.getAutoIncrementStep() != 1
                         && new TableChange(table, plan.target()).addsFirstAutoIncrementColumn()) {
                     throw SqlException.unsupported(

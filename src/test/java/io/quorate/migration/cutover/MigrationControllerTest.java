@@ -13,7 +13,6 @@ import io.quorate.migration.shadow.ShadowProgress;
 import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.RowNumberColumn;
 import io.quorate.schema.TableDefinition;
-import io.quorate.store.GroupVersion;
 import io.quorate.store.StoreFixture;
 import java.time.Duration;
 import java.time.Instant;
@@ -45,9 +44,8 @@ class MigrationControllerTest {
                 .isInstanceOf(Decision.Rollback.class);
     }
 
-    @ParameterizedTest
-    @CsvSource({"V2, Wait", "V3, Requeue"})
-    void neverCutsOverAnOldPlanThatMayDamageTheTable(GroupVersion groupVersion, String expectedDecision) {
+    @Test
+    void neverCutsOverAnOldPlanThatMayDamageTheTable() {
         TableDefinition source = RowNumberColumn.addTo(StoreFixture.ITEMS.assignKeyspaceIds(() -> 1), "m1");
         IndexDefinition key = new IndexDefinition(
                 2,
@@ -57,15 +55,10 @@ class MigrationControllerTest {
         Migration migration =
                 createMigration(null, false, new MigrationPlan(1, source, source.withIndexes(List.of(key)), 0));
         MigrationController.Observation observation = new MigrationController.Observation(
-                migration,
-                List.of(createVoter("n1", ShadowProgress.Phase.READY, 0)),
-                false,
-                Duration.ZERO,
-                groupVersion);
+                migration, List.of(createVoter("n1", ShadowProgress.Phase.READY, 0)), false, Duration.ZERO);
 
         assertThat(new MigrationController("n1", migration, () -> 1, 0).decideNextStep(observation, 0))
-                .map(decision -> decision.getClass().getSimpleName())
-                .contains(expectedDecision);
+                .contains(new Decision.Requeue());
     }
 
     @Test
@@ -77,7 +70,7 @@ class MigrationControllerTest {
                 createVoter("n2", ShadowProgress.Phase.FAILED, 0),
                 new VoterState("n3", null, 0, Duration.ZERO));
         MigrationController.Observation observation =
-                new MigrationController.Observation(migration, voters, false, Duration.ZERO, GroupVersion.LATEST);
+                new MigrationController.Observation(migration, voters, false, Duration.ZERO);
 
         assertThat(controller.decideNextStep(observation, 0)).contains(new Decision.RetryBuilds());
         controller.onStepEnded(true, 0);
@@ -96,10 +89,10 @@ class MigrationControllerTest {
                 primary,
                 createVoter("n2", ShadowProgress.Phase.READY, 0),
                 createVoter("n3", ShadowProgress.Phase.READY, 0));
-        MigrationController.Observation first = new MigrationController.Observation(
-                migration, List.of(primary), false, Duration.ofHours(initialHours), GroupVersion.LATEST);
-        MigrationController.Observation later = new MigrationController.Observation(
-                migration, voters, false, Duration.ofHours(laterHours), GroupVersion.LATEST);
+        MigrationController.Observation first =
+                new MigrationController.Observation(migration, List.of(primary), false, Duration.ofHours(initialHours));
+        MigrationController.Observation later =
+                new MigrationController.Observation(migration, voters, false, Duration.ofHours(laterHours));
 
         assertThat(controller.decideNextStep(first, 0)).containsInstanceOf(Decision.Wait.class);
         assertThat(controller.decideNextStep(later, SECONDS.toNanos(40))).containsInstanceOf(Decision.Wait.class);
@@ -115,7 +108,7 @@ class MigrationControllerTest {
                 createVoter("n2", ShadowProgress.Phase.READY, 0),
                 createVoter("n3", ShadowProgress.Phase.READY, 0));
         MigrationController.Observation observation =
-                new MigrationController.Observation(migration, voters, false, Duration.ZERO, GroupVersion.LATEST);
+                new MigrationController.Observation(migration, voters, false, Duration.ZERO);
 
         assertThat(controller.decideNextStep(observation, SECONDS.toNanos(1))).containsInstanceOf(Decision.Wait.class);
         assertThat(controller.decideNextStep(observation, SECONDS.toNanos(2))).contains(new Decision.Switchover("n2"));
@@ -123,10 +116,7 @@ class MigrationControllerTest {
 
     private static Decision decideFirstStep(Migration migration, List<VoterState> voters) {
         return new MigrationController("n1", migration, () -> 1, 0)
-                .decideNextStep(
-                        new MigrationController.Observation(
-                                migration, voters, false, Duration.ofHours(10), GroupVersion.LATEST),
-                        0)
+                .decideNextStep(new MigrationController.Observation(migration, voters, false, Duration.ofHours(10)), 0)
                 .orElseThrow();
     }
 

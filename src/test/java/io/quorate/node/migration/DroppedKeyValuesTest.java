@@ -39,25 +39,20 @@ class DroppedKeyValuesTest {
 
     @Test
     void storesNoValueOfADroppedKeyColumn() {
-        assertThat(convertRow(planDrop(GroupVersion.V3, "n INT"))).doesNotContain("secret");
+        assertThat(convertRow(planDrop("n INT"))).doesNotContain("secret");
     }
 
     @Test
     void storesNoValueOfADroppedKeyColumnBesideAnAutoIncrementColumn() {
-        String row = convertRow(planDrop(GroupVersion.V3, "n INT AUTO_INCREMENT, KEY (n)"));
+        String row = convertRow(planDrop("n INT AUTO_INCREMENT, KEY (n)"));
 
         assertThat(row).doesNotContain("secret");
     }
 
     @Test
-    void plansNoNumberingThatAnEarlierReleaseCannotConvert() {
-        assertThat(planDrop(GroupVersion.V2, "n INT").usesRowNumbers()).isFalse();
-    }
-
-    @Test
     void removesAnEarlierKeyAtTheRewriteAfterItsColumnIsDropped() {
-        List<MigrationPlan> plans = planChanges(
-                GroupVersion.V3, "n INT, KEY (n)", "DROP PRIMARY KEY", "FORCE", "DROP code", "FORCE", "FORCE");
+        List<MigrationPlan> plans =
+                planChanges("n INT, KEY (n)", "DROP PRIMARY KEY", "FORCE", "DROP code", "FORCE", "FORCE");
         byte[] row = new RowCodec(plans.getFirst().source()).encodeRow(new Object[] {Text.of("secret"), 1L});
 
         for (MigrationPlan plan : plans) {
@@ -71,8 +66,7 @@ class DroppedKeyValuesTest {
 
     @Test
     void storesNoValueOfAKeyColumnThatIsDroppedWhileAnAutoIncrementColumnIsAdded() {
-        List<MigrationPlan> plans =
-                planChanges(GroupVersion.V3, "n INT", "DROP code, ADD id INT AUTO_INCREMENT, ADD KEY (id)", "FORCE");
+        List<MigrationPlan> plans = planChanges("n INT", "DROP code, ADD id INT AUTO_INCREMENT, ADD KEY (id)", "FORCE");
         String row = convertRow(plans.getFirst());
 
         assertThat(row).doesNotContain("secret");
@@ -82,7 +76,7 @@ class DroppedKeyValuesTest {
     @ParameterizedTest
     @CsvSource({"true, FORCE", "true, 'ADD id INT AUTO_INCREMENT, ADD KEY (id)'", "false, FORCE"})
     void removesAKeyThatWasDroppedBeforeVersion3Once(boolean hasFormerKey, String change) {
-        MigrationPlan drop = planDrop(GroupVersion.V2, "n INT");
+        MigrationPlan drop = planDropBeforeVersion3();
         byte[] row = hasFormerKey
                 ? convertRow(drop).getBytes(StandardCharsets.ISO_8859_1)
                 : new RowCodec(drop.target()).encodeRow(new Object[] {1L, RowIdColumn.encodeNumber(1)});
@@ -101,18 +95,31 @@ class DroppedKeyValuesTest {
         }
     }
 
-    private MigrationPlan planDrop(GroupVersion version, String otherElements) {
-        return planChanges(version, otherElements, "DROP code").getFirst();
+    private MigrationPlan planDrop(String otherElements) {
+        return planChanges(otherElements, "DROP code").getFirst();
+    }
+
+    /** Such a plan neither numbers the rows nor records the former key. */
+    private static MigrationPlan planDropBeforeVersion3() {
+        TableDefinition source = createLayout("n INT").assignKeyspaceIds(() -> 1);
+        TableDefinition target = DdlParser.parseAlterTable("ALTER TABLE t DROP code", "shop")
+                .planChange(source, Instant.EPOCH, ZoneOffset.UTC)
+                .target();
+        return new MigrationPlan(1, source, target, 0);
+    }
+
+    private static TableDefinition createLayout(String otherElements) {
+        CreateTable create = (CreateTable) DdlParser.parseStatement(
+                "CREATE TABLE t (code VARCHAR(20) COLLATE utf8mb4_0900_bin PRIMARY KEY, " + otherElements + ")",
+                "shop");
+        return create.buildDefinition(Collation.DEFAULT, ZoneOffset.UTC);
     }
 
     /** Plans each of {@code changes} on a new table with the previous plan's target layout. */
-    private List<MigrationPlan> planChanges(GroupVersion version, String otherElements, String... changes) {
+    private List<MigrationPlan> planChanges(String otherElements, String... changes) {
         try (StoreFixture fixture = new StoreFixture(directory)) {
-            fixture.applyPayload(version.encodeEntry());
-            CreateTable create = (CreateTable) DdlParser.parseStatement(
-                    "CREATE TABLE t (code VARCHAR(20) COLLATE utf8mb4_0900_bin PRIMARY KEY, " + otherElements + ")",
-                    "shop");
-            TableDefinition layout = create.buildDefinition(Collation.DEFAULT, ZoneOffset.UTC);
+            fixture.applyPayload(GroupVersion.V3.encodeEntry());
+            TableDefinition layout = createLayout(otherElements);
             List<MigrationPlan> plans = new ArrayList<>();
             for (String change : changes) {
                 plans.add(planChange(fixture, layout, change));

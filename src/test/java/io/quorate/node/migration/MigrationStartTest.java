@@ -31,9 +31,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks the primary's steps before the build of a queued migration. */
 class MigrationStartTest {
@@ -42,53 +39,29 @@ class MigrationStartTest {
     @TempDir
     Path directory;
 
-    @ParameterizedTest
-    @CsvSource({"V2, false, group version=3", "V3, true, paused"})
-    void delaysTheNumbering(GroupVersion groupVersion, boolean isPaused, String expectedReason) {
+    @Test
+    void delaysTheNumberingOfAPausedMigration() {
         try (Primary primary = new Primary(directory)) {
-            primary.fixture.applyPayload(groupVersion.encodeEntry());
             MigrationSpec spec =
                     primary.createSpec("DROP PRIMARY KEY, MODIFY id BIGINT, ADD number INT AUTO_INCREMENT PRIMARY KEY");
 
-            primary.assertStartWaits(spec, new Controls(isPaused, 0, false), expectedReason);
+            primary.assertStartWaits(spec, new Controls(true, 0, false), "paused");
         }
     }
 
     @Test
-    void delaysANumberingThatVersion1HasBegun() {
+    void restartsANumberingThatVersion1HasBegun() {
         try (Primary primary = new Primary(directory)) {
             primary.beginVersion1Numbering();
 
-            primary.assertStartWaits(primary.createSpec(ADD_NUMBER), Controls.DEFAULT, "group version=2");
+            MigrationPlan plan = primary.planner.planChange(primary.createSpec(ADD_NUMBER), Instant.EPOCH);
+
+            assertThat(primary.planner.keepsRowNumbers(plan.source())).isFalse();
+            assertThat(primary.planner.planNumbering(plan).rules()).contains(MigrationPlan.Rule.RESET_AUTO_INCREMENT);
         }
     }
 
-    @Test
-    void refusesANewNumberingThatMustResetTheCounterAtVersion1() {
-        try (Primary primary = new Primary(directory)) {
-            primary.beginVersion1Numbering();
-
-            assertThatThrownBy(() -> primary.planner.planStart(primary.createSpec(ADD_NUMBER), Instant.EPOCH))
-                    .isInstanceOf(SqlException.class)
-                    .hasMessageContaining("needs group version=2");
-        }
-    }
-
-    @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "MODIFY id BIGINT AUTO_INCREMENT, AUTO_INCREMENT = 5",
-                "ADD amount INT UNSIGNED CHECK (amount >= 0)"
-            })
-    void delaysAQueuedChangeThatNeedsVersion2(String clauses) {
-        try (Primary primary = new Primary(directory)) {
-            primary.completeMetadataChange(primary.fixture.getTable());
-
-            primary.assertStartWaits(primary.createSpec(clauses), Controls.DEFAULT, "group version=2");
-        }
-    }
-
-    /** The migration services of a primary, initially at group version 1. */
+    /** The migration services of a primary. */
     private static final class Primary implements AutoCloseable {
         private final StoreFixture fixture;
         private final LocalBuilds builds;
@@ -97,6 +70,7 @@ class MigrationStartTest {
 
         Primary(Path directory) {
             fixture = new StoreFixture(directory.resolve("store"));
+            fixture.applyPayload(GroupVersion.OLDEST_SERVED.encodeEntry());
             Store store = fixture.getStore();
             builds = new LocalBuilds(store, null, new Pacer(), directory.resolve("builds"), () -> {});
             stored = StoredMigrations.register(store, builds, _ -> {});

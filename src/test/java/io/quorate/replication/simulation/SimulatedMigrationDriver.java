@@ -13,7 +13,6 @@ import io.quorate.replication.NodeId;
 import io.quorate.replication.Role;
 import io.quorate.replication.RoleState;
 import io.quorate.schema.ErrorCode;
-import io.quorate.store.GroupVersion;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
@@ -144,10 +143,7 @@ final class SimulatedMigrationDriver {
                 new ControllerKey(epoch, migration.attemptIndex()),
                 _ -> new MigrationController(machine.id.name(), migration, () -> ++roundCount, nowNanos));
         Decision decision = controller
-                .decideNextStep(
-                        new MigrationController.Observation(
-                                migration, states, false, Duration.ZERO, GroupVersion.LATEST),
-                        nowNanos)
+                .decideNextStep(new MigrationController.Observation(migration, states, false, Duration.ZERO), nowNanos)
                 .orElse(null);
         if (decision == null) {
             return;

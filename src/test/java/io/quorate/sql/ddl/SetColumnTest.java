@@ -10,12 +10,10 @@ import org.junit.jupiter.api.io.TempDir;
 
 class SetColumnTest {
     @Test
-    void needsGroupVersion2(@TempDir Path directory) {
+    void createsATableWithASetColumn(@TempDir Path directory) {
         try (TestEngine engine = new TestEngine(directory)) {
             TestSession session = engine.openSession();
             String statement = "CREATE TABLE t (id INT PRIMARY KEY, flags SET('a', 'b'))";
-            assertThat(session.execute(statement)).isEqualTo("error 1235");
-
             engine.raiseGroupVersion();
             assertThat(session.execute(statement)).isEqualTo("ok 0");
         }

@@ -38,11 +38,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 class StoredExpressionTest {
     @ParameterizedTest
     @ValueSource(strings = {"CHECK (id > 0)", "CHECK (id > 0) NOT ENFORCED", "twice INT AS (id * 2)"})
-    void needsGroupVersion2(String element, @TempDir Path directory) {
+    void createsATableWithTheElement(String element, @TempDir Path directory) {
         try (TestEngine engine = new TestEngine(directory)) {
             TestSession session = engine.openSession();
             String statement = "CREATE TABLE t (id INT PRIMARY KEY, " + element + ")";
-            assertThat(session.execute(statement)).isEqualTo("error 1235");
             engine.raiseGroupVersion();
             assertThat(session.execute(statement)).isEqualTo("ok 0");
         }
