@@ -54,4 +54,4 @@ Kept, although the review proposed to delete them:
 
 Changed tests, each because its old behavior no longer exists: `SessionTest` and `TestLog` (a lock grant is always logged, so the log refuses entries without a majority;
 a result always has its details), `EvaluationBudgetTest` (a build survives a crash at every version), `TableFilesTest` (indexes are always partitioned), `SnapshotTransferTest`,
-`MigrationStartTest`, `MigrationControllerTest`, `ConversionVersionTest` and `DroppedKeyValuesTest` (no primary plans below version 3), and `RollingUpgradeIT` (one release).
+`MigrationStartTest`, `MigrationControllerTest`, `SetColumnTest`, `StoredExpressionTest`, `ConversionVersionTest` and `DroppedKeyValuesTest` (no primary plans below version 3), and `RollingUpgradeIT` (one release).
