@@ -42,8 +42,7 @@ abstract class ControlCommand extends ShowCommand {
                 getClient(),
                 report.groups().stream()
                         .filter(group -> group.state() == state)
-                        .map(group -> getCluster().getGroup(group.group()))
-                        .toList());
+                        .map(group -> getCluster().getGroup(group.group())).toList(), getTimeout());
     }
 
     @Command(name = "pause", description = "Suspend the backfill and the cut-over, and keep the finished work.")

@@ -115,7 +115,7 @@ final class MigrationClient {
         MigrationReport report = combineGroups(id, List.copyOf(replies.results().values()));
         boolean lacksReply = !replies.failures().isEmpty()
                 && (!isEveryGroup(groups) || report.groups().size() > 1);
-        partial = lacksReply || (report.groups().size() < groups.size() && mayBeRollout(report));
+        partial = lacksReply || (report.groups().size() < groups.size() && isRollout(report));
         return partial ? report.markPartial() : report;
     }
 
@@ -128,10 +128,10 @@ final class MigrationClient {
                         .toList();
     }
 
-    private boolean mayBeRollout(MigrationReport report) {
+    private static boolean isRollout(MigrationReport report) {
         return report.groups().stream()
                 .anyMatch(
-                        coordinatorUnavailable ? GroupMigration::mayBelongToRollout : GroupMigration::belongsToRollout);
+                        GroupMigration::belongsToRollout);
     }
 
     private boolean isEveryGroup(List<GroupConfig> groups) {
@@ -224,7 +224,7 @@ final class MigrationClient {
                         .toList();
         return MigrationReport.mergeReports(rollouts, migrations).stream()
                 .filter(report -> report.groups().stream().anyMatch(group -> names.contains(group.group())))
-                .map(report -> coordinatorUnavailable && report.groups().size() < groups.size() && mayBeRollout(report)
+                .map(report -> coordinatorUnavailable && report.groups().size() < groups.size() && isRollout(report)
                         ? report.markPartial()
                         : report)
                 .toList();

@@ -21,8 +21,7 @@ import picocli.CommandLine.Parameters;
 /** {@code quorate migration start}. */
 @Command(name = "start", description = "Start a migration and print its id.")
 final class StartCommand extends ReportingCommand {
-    /** The default for a coordinator of release 0.1.0, which cannot admit groups by load. */
-    private static final int FALLBACK_CONCURRENT_GROUP_COUNT = 10;
+    
 
     @Parameters(paramLabel = "STATEMENT", description = "An ALTER TABLE, CREATE INDEX or DROP INDEX statement.")
     private String statement = "";
@@ -88,7 +87,7 @@ final class StartCommand extends ReportingCommand {
         List<GroupConfig> groups = selectGroups(groupNames);
         RolloutApi.StartRequest request = createRequest(groups);
         if (!dataLoss.isAccepted()) {
-            new UncheckedLossGuard(getClient(), groups)
+            new UncheckedLossGuard(getClient(), groups, getTimeout())
                     .checkStatement(request.migration().id(), database, statement);
         }
         if (dryRun) {
@@ -121,7 +120,7 @@ final class StartCommand extends ReportingCommand {
                     migration,
                     groups.stream().map(GroupConfig::name).toList(),
                     canaryCount,
-                    Objects.requireNonNullElse(maxConcurrentGroups, FALLBACK_CONCURRENT_GROUP_COUNT),
+                    Objects.requireNonNullElse(maxConcurrentGroups, groups.size()),
                     maxConcurrentGroups == null);
         } catch (IllegalArgumentException e) {
             throw OperationException.ofInvalidInput("invalid option: " + e.getMessage());

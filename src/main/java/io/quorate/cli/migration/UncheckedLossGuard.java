@@ -1,5 +1,6 @@
 package io.quorate.cli.migration;
 
+import io.quorate.cluster.OperationException;
 import io.quorate.cli.GroupResults;
 import io.quorate.cluster.GroupConfig;
 import io.quorate.cluster.admin.ClusterClient;
@@ -29,7 +30,7 @@ import java.util.function.BiFunction;
  * Refuses a change that may lose data in a group below version 4. Such a group can have a primary of release 0.2.0, which
  * ignores {@link MigrationRequest#acceptDataLoss} and would round values silently.
  */
-record UncheckedLossGuard(ClusterClient client, List<GroupConfig> groups) {
+record UncheckedLossGuard(ClusterClient client, List<GroupConfig> groups, Duration timeout) {
     /** Short, because a rollout also starts while a group does not answer. */
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
 
@@ -47,7 +48,7 @@ record UncheckedLossGuard(ClusterClient client, List<GroupConfig> groups) {
             String database,
             String statement,
             BiFunction<GroupConfig, AlterTable, Optional<String>> columnFinder) {
-        GroupResults.callGroups(groups, group -> {
+        GroupResults<Optional<String>> columns = GroupResults.callGroups(groups, group -> {
                     try {
                         return hasVersion4(group)
                                 ? Optional.<String>empty()
@@ -56,16 +57,22 @@ record UncheckedLossGuard(ClusterClient client, List<GroupConfig> groups) {
                         // The group reports an invalid statement itself.
                         return Optional.<String>empty();
                     }
-                })
-                .results()
-                .values()
+                });
+        if (groups.size() == 1) {
+            columns.throwIfAllFailed();
+        }
+        columns.results().values()
                 .forEach(column -> column.ifPresent(name -> {
                     throw MigrationApi.createUncheckedLossRefusal(id, name);
                 }));
     }
 
+    private Duration getProbeTimeout() {
+        return groups.size() == 1 ? timeout : PROBE_TIMEOUT;
+    }
+
     private boolean hasVersion4(GroupConfig group) {
-        NodeStatus.Versions versions = client.callPrimary(group, NodeApi.STATUS, Empty.INSTANCE, PROBE_TIMEOUT)
+        NodeStatus.Versions versions = client.callPrimary(group, NodeApi.STATUS, Empty.INSTANCE, getProbeTimeout())
                 .groupVersion();
         return versions != null && versions.applied() >= GroupVersion.V4.getNumber();
     }
@@ -81,8 +88,16 @@ record UncheckedLossGuard(ClusterClient client, List<GroupConfig> groups) {
                 false,
                 0,
                 MigrationRequest.OnConflict.ROLLBACK);
-        String definition = client.callPrimary(group, MigrationApi.DRY_RUN, probe, PROBE_TIMEOUT)
-                .currentDefinition();
+        String definition;
+        try {
+            definition = client.callPrimary(group, MigrationApi.DRY_RUN, probe, timeout).currentDefinition();
+        } catch (OperationException e) {
+            if (e.getKind() != OperationException.Kind.REFUSED) {
+                throw e;
+            }
+            // The group refuses the start too, for example because the table does not exist.
+            return Optional.empty();
+        }
         TableDefinition source = ((CreateTable) DdlParser.parseStatement(definition, database))
                 .buildDefinition(Collation.DEFAULT, ZoneOffset.UTC);
         TableDefinition target =

@@ -143,10 +143,7 @@ record ControlValidator(
                     new MigrationApi.EstimateRequest(rollout.migration(), rollout.getId()));
             return Optional.empty();
         } catch (OperationException e) {
-            // A primary of release 0.1.0 does not know the path, and reports no revert state.
-            return e.getKind() == Kind.INVALID
-                    ? Optional.empty()
-                    : Optional.of("it cannot be reverted in group %s: %s".formatted(task.group(), e.getMessage()));
+            return  Optional.of("it cannot be reverted in group %s: %s".formatted(task.group(), e.getMessage()));
         }
     }
 

@@ -44,7 +44,7 @@ record GroupReconciler(GroupGateway gateway, Rollout rollout, GroupTask task, Ro
         long revision = task.controls().revision();
         try {
             GroupMigration migration = findMigration();
-            if (migration == null || Objects.requireNonNullElse(migration.rolloutRevision(), revision) != revision) {
+            if (migration == null || migration.rolloutRevision() != revision) {
                 long groupRevision = raiseFence(revision);
                 if (groupRevision > revision) {
                     return new Outdated(groupRevision);
@@ -108,36 +108,22 @@ record GroupReconciler(GroupGateway gateway, Rollout rollout, GroupTask task, Ro
     }
 
     private @Nullable GroupMigration findMigration() {
-        try {
-            return gateway.callPrimary(task.group(), MigrationApi.SHOW, new MigrationApi.ShowRequest(rollout.getId()));
-        } catch (OperationException e) {
-            if (e.getKind() != Kind.NOT_FOUND) {
-                throw e;
-            }
-            return null;
-        }
+        return gateway.findMigration(task.group(), rollout.getId()).orElse(null);
     }
 
     private static int getAttempt(@Nullable GroupMigration migration) {
         return migration == null ? 0 : migration.attempt();
     }
 
-    /** Returns the group's revision, or 0 if the group has no fences. */
-    private long raiseFence(long revision) {
-        try {
+    /** Returns the group's revision. */
+ private long raiseFence(long revision) {
             return gateway.callPrimary(
                             task.group(), MigrationApi.FENCE, new MigrationApi.Fence(rollout.getId(), revision))
                     .revision();
-        } catch (OperationException e) {
-            // A primary of an earlier release does not know the path.
-            if (e.getKind() != Kind.INVALID) {
-                throw e;
-            }
-            return 0;
-        }
+        
     }
 
-    /** A cancelled task is started too, postponed: a group without fences needs the record to ignore a delayed start. */
+    /** A cancelled task is started too, postponed, so that its group has a record of the cancellation. */
     private GroupMigration startMigration() {
         GroupTask.Controls controls = task.controls();
         boolean postponed = controls.postponeCutOver() || controls.cancelled();

@@ -274,8 +274,7 @@ public final class FakeGroups implements GroupGateway {
                     List.of(),
                     List.of(),
                     List.of(),
-                    getRevertState(),
-                    null,
+                    getRevertState(), GroupMigration.Layout.determineLayout(request.id(), request.statement().startsWith("REVERT"), getState() == State.COMPLETED && getRevertState() != GroupMigration.RevertState.COMPLETED),
                     revisions.getOrDefault(List.of(group, request.id()), 0L));
         }
 

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param method how the change is made: {@code metadata}, {@code index_build} or {@code rewrite}
  * @param requiredDiskBytes the additional space on each node
  * @param conflicts descriptions of the first rows that would not fit
- * @param changedValues the values that would be rounded or normalized; null from a node of release 0.1.0
+ * @param changedValues the values that would be rounded or normalized
  * @param refusal why the migration would be refused at its start
  * @param currentDefinition the table's CREATE TABLE statement without its AUTO_INCREMENT value, for finding schema
  *     drift
@@ -23,7 +23,7 @@ public record DryRunReport(
         long requiredDiskBytes,
         double estimatedSeconds,
         List<String> conflicts,
-        @Nullable List<ChangedValues> changedValues,
+        List<ChangedValues> changedValues,
         @Nullable String refusal,
         String currentDefinition) {
     public record ChangedValues(String column, long count, String example) {}

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param conflicts descriptions of rows that do not fit the new layout
  * @param leftOutNodes the nodes that were not ready at the cut-over
  * @param layout the group's current layout
- * @param rolloutRevision see {@link MigrationApi#FENCE}; 0 if it is part of no rollout, and null before group version 3
+ * @param rolloutRevision see {@link MigrationApi#FENCE}; 0 if it is part of no rollout
  */
 public record GroupMigration(
         String id,
@@ -40,16 +40,11 @@ public record GroupMigration(
         List<String> leftOutNodes,
         RevertState revertState,
         Layout layout,
-        @Nullable Long rolloutRevision) {
+        long rolloutRevision) {
     /** Starts the wait reason of a group that its rollout does not start, because another group rolled back. */
     public static final String HALT_REASON_PREFIX = "not started, because group ";
 
-    /** Supplies the values that a node of release 0.1.0 does not report. */
-    public GroupMigration {
-        leftOutNodes = Objects.requireNonNullElse(leftOutNodes, List.of());
-        revertState = Objects.requireNonNullElse(revertState, RevertState.IMPOSSIBLE);
-        layout = Objects.requireNonNullElse(layout, state == State.COMPLETED ? Layout.NEW : Layout.OLD);
-    }
+    
 
     /** Returns the progress, or 0 if it is unknown. */
     public double getMinProgress() {
@@ -90,13 +85,10 @@ public record GroupMigration(
                         && statement.startsWith("REVERT MIGRATION "));
     }
 
-    /** Returns whether the migration belongs to a rollout, or the group cannot tell. */
-    public boolean mayBelongToRollout() {
-        return rolloutRevision == null || belongsToRollout();
-    }
+    
 
     public boolean belongsToRollout() {
-        return rolloutRevision != null && rolloutRevision > 0;
+        return  rolloutRevision > 0;
     }
 
     /** Returns whether the group does not start until the operator retries another one. */

@@ -35,7 +35,7 @@ public final class MigrationApi {
 
     /**
      * Makes the group reject the requests of a rollout that have a lower revision, and returns the highest revision that
-     * it has received. Before group version 3 it has no effect and returns 0.
+     * it has received.
      */
     public static final Endpoint<Fence, Fence> FENCE = Endpoint.ofCommand("migration/fence", Fence.class, Fence.class);
 

@@ -33,7 +33,7 @@ public final class RolloutApi {
      * A rollout to start.
      *
      * @param canaryCount the groups that must succeed before any other starts
-     * @param admitsByLoad whether the load on the hosts replaces {@code maxConcurrentGroups}; a coordinator of release 0.1.0 ignores it
+     * @param admitsByLoad whether the load on the hosts replaces {@code maxConcurrentGroups}
      */
     public record StartRequest(
             MigrationRequest migration,
