@@ -1,5 +1,12 @@
 package io.quorate.node.migration;
 
+import io.quorate.migration.Migrations;
+import io.quorate.store.GroupVersion;
+import io.quorate.store.StoreFixture;
+import java.util.List;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -75,6 +82,23 @@ class DataLossRulesTest {
     @CsvSource({"REJECT, REWRITE", "ACCEPT, METADATA"})
     void rewritesTheTableToCheckTheColumnThatARevertDrops(DataLossPolicy policy, MigrationPlan.Method expectedMethod) {
         assertThat(planChange("INT", "DROP c", "m0", policy).getMethod()).isEqualTo(expectedMethod);
+    }
+
+    @Test
+    void refusesAChangeThatMayLoseDataUntilTheGroupCanCheckIt(@TempDir Path directory) {
+        try (StoreFixture fixture = new StoreFixture(directory)) {
+            fixture.applyPayload(GroupVersion.V3.encodeEntry());
+            MigrationPlanner planner = new MigrationPlanner(fixture.getStore(), () -> new Migrations(List.of()), null, null);
+            MigrationSpec lossy = planner.createSpec("m1", "shop", "ALTER TABLE items MODIFY label CHAR(40)", false);
+            MigrationSpec lossless = planner.createSpec("m2", "shop", "ALTER TABLE items FORCE", false);
+
+            assertThatThrownBy(() -> planner.selectDataLossPolicy(lossy, false)).hasMessageContainingAll("column 'label'", "group version=4");
+            assertThat(planner.selectDataLossPolicy(lossy, true)).isEqualTo(lossy);
+            assertThat(planner.selectDataLossPolicy(lossless, false)).isEqualTo(lossless);
+
+            fixture.applyPayload(GroupVersion.V4.encodeEntry());
+            assertThat(planner.selectDataLossPolicy(lossy, false).dataLossPolicy()).isEqualTo(DataLossPolicy.REJECT);
+        }
     }
 
     private static MigrationPlan planChange(
