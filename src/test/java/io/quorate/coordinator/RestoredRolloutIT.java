@@ -3,12 +3,16 @@ package io.quorate.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.quorate.cluster.ClusterFileWatcher;
 import io.quorate.cluster.NodeConfig;
+import io.quorate.cluster.admin.ClusterClient;
 import io.quorate.cluster.admin.Empty;
 import io.quorate.cluster.admin.Endpoint;
+import io.quorate.cluster.admin.NodeApi;
 import io.quorate.cluster.admin.migration.GroupMigration;
 import io.quorate.cluster.admin.migration.MigrationApi;
 import io.quorate.cluster.status.ClusterReport;
+import io.quorate.coordinator.rollout.SqlRolloutStore;
 import io.quorate.platform.Directories;
 import io.quorate.testing.ClusterFixture;
 import io.quorate.testing.SampleTable;
@@ -158,6 +162,41 @@ class RestoredRolloutIT {
         CLUSTER.runJsonCommand("migration", "throttle", "second", "--max-rows-per-second=0");
         CLUSTER.runJsonCommand("migration", "resume", "second", "--wait", "--timeout=2m");
         assertThat(readGroup("second", 0).get("layout").asString()).isEqualTo("new");
+    }
+
+    @Test
+    void pausesGroupThatIsDownAtTheSubmissionOnlyForAnUnknownRestore() throws SQLException {
+        CLUSTER.runJsonCommand("backup", "create", "g3", backup.toString());
+        restoreGroup("g3");
+        ClusterFixture.waitUntil("the restore id is stored", () -> isRestoreIdStored("g3"));
+        CLUSTER.getProcess("g3-n1").kill();
+        startRollout("known", "ALTER TABLE items ADD COLUMN note INT");
+        CLUSTER.startProcess("g3-n1");
+        CLUSTER.runJsonCommand("migration", "show", "known", "--wait", "--timeout=2m");
+
+        CLUSTER.getProcess("g3-n1").kill();
+        startRollout("unknown", "ALTER TABLE items DROP COLUMN quantity");
+        restoreGroup("g3");
+
+        ClusterFixture.waitUntil(
+                "g3 is paused",
+                () -> readGroup("unknown", 1).get("state").asString().equals("paused"));
+        CLUSTER.runJsonCommand("migration", "cancel", "unknown");
+        CLUSTER.runJsonCommand("migration", "dismiss", "unknown");
+        CLUSTER.runJsonCommand("migration", "dismiss", "known");
+    }
+
+    private static boolean isRestoreIdStored(String group) {
+        ClusterClient client = CLUSTER.getCluster().getClient();
+        String restoreId = client.callPrimary(
+                        CLUSTER.getConfig().getGroup(group), NodeApi.STATUS, Empty.INSTANCE, ClusterFixture.TIMEOUT)
+                .getRestoreId();
+        try (SqlRolloutStore store = new SqlRolloutStore(
+                new ClusterFileWatcher(CLUSTER.getConfig()),
+                client,
+                CLUSTER.getCluster().getCredentials())) {
+            return restoreId.equals(store.readRestoreIds().get(group));
+        }
     }
 
     private static void startRollout(String id, String statement, String... options) {

@@ -42,7 +42,9 @@ abstract class ControlCommand extends ShowCommand {
                 getClient(),
                 report.groups().stream()
                         .filter(group -> group.state() == state)
-                        .map(group -> getCluster().getGroup(group.group())).toList(), getTimeout());
+                        .map(group -> getCluster().getGroup(group.group()))
+                        .toList(),
+                getTimeout());
     }
 
     @Command(name = "pause", description = "Suspend the backfill and the cut-over, and keep the finished work.")

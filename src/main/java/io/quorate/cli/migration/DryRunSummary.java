@@ -69,10 +69,10 @@ record DryRunSummary(
             if (report.refusal() != null) {
                 findings.append("%s would refuse: %s\n".formatted(report.group(), report.refusal()));
             }
-            
-                report.changedValues()
-                        .forEach(changed -> findings.append("%s would change %d values of column %s: %s\n"
-                                .formatted(report.group(), changed.count(), changed.column(), changed.example())));
+
+            report.changedValues()
+                    .forEach(changed -> findings.append("%s would change %d values of column %s: %s\n"
+                            .formatted(report.group(), changed.count(), changed.column(), changed.example())));
             report.conflicts()
                     .forEach(conflict -> findings.append("conflict in %s: %s\n".formatted(report.group(), conflict)));
         }

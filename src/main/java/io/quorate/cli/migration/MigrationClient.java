@@ -129,9 +129,7 @@ final class MigrationClient {
     }
 
     private static boolean isRollout(MigrationReport report) {
-        return report.groups().stream()
-                .anyMatch(
-                        GroupMigration::belongsToRollout);
+        return report.groups().stream().anyMatch(GroupMigration::belongsToRollout);
     }
 
     private boolean isEveryGroup(List<GroupConfig> groups) {

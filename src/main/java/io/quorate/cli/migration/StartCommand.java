@@ -21,7 +21,6 @@ import picocli.CommandLine.Parameters;
 /** {@code quorate migration start}. */
 @Command(name = "start", description = "Start a migration and print its id.")
 final class StartCommand extends ReportingCommand {
-    
 
     @Parameters(paramLabel = "STATEMENT", description = "An ALTER TABLE, CREATE INDEX or DROP INDEX statement.")
     private String statement = "";

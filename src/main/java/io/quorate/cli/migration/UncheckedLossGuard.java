@@ -1,8 +1,8 @@
 package io.quorate.cli.migration;
 
-import io.quorate.cluster.OperationException;
 import io.quorate.cli.GroupResults;
 import io.quorate.cluster.GroupConfig;
+import io.quorate.cluster.OperationException;
 import io.quorate.cluster.admin.ClusterClient;
 import io.quorate.cluster.admin.Empty;
 import io.quorate.cluster.admin.NodeApi;
@@ -49,19 +49,20 @@ record UncheckedLossGuard(ClusterClient client, List<GroupConfig> groups, Durati
             String statement,
             BiFunction<GroupConfig, AlterTable, Optional<String>> columnFinder) {
         GroupResults<Optional<String>> columns = GroupResults.callGroups(groups, group -> {
-                    try {
-                        return hasVersion4(group)
-                                ? Optional.<String>empty()
-                                : columnFinder.apply(group, DdlParser.parseAlterTable(statement.strip(), database));
-                    } catch (SqlException _) {
-                        // The group reports an invalid statement itself.
-                        return Optional.<String>empty();
-                    }
-                });
+            try {
+                return hasVersion4(group)
+                        ? Optional.<String>empty()
+                        : columnFinder.apply(group, DdlParser.parseAlterTable(statement.strip(), database));
+            } catch (SqlException _) {
+                // The group reports an invalid statement itself.
+                return Optional.<String>empty();
+            }
+        });
         if (groups.size() == 1) {
             columns.throwIfAllFailed();
         }
-        columns.results().values()
+        columns.results()
+                .values()
                 .forEach(column -> column.ifPresent(name -> {
                     throw MigrationApi.createUncheckedLossRefusal(id, name);
                 }));
@@ -90,7 +91,8 @@ record UncheckedLossGuard(ClusterClient client, List<GroupConfig> groups, Durati
                 MigrationRequest.OnConflict.ROLLBACK);
         String definition;
         try {
-            definition = client.callPrimary(group, MigrationApi.DRY_RUN, probe, timeout).currentDefinition();
+            definition = client.callPrimary(group, MigrationApi.DRY_RUN, probe, timeout)
+                    .currentDefinition();
         } catch (OperationException e) {
             if (e.getKind() != OperationException.Kind.REFUSED) {
                 throw e;

@@ -2,7 +2,6 @@ package io.quorate.coordinator.rollout;
 
 import io.quorate.cluster.Names;
 import io.quorate.cluster.OperationException;
-import io.quorate.cluster.OperationException.Kind;
 import io.quorate.cluster.admin.migration.GroupMigration.RevertState;
 import io.quorate.cluster.admin.migration.GroupMigration.State;
 import io.quorate.cluster.admin.migration.MigrationApi;
@@ -143,7 +142,7 @@ record ControlValidator(
                     new MigrationApi.EstimateRequest(rollout.migration(), rollout.getId()));
             return Optional.empty();
         } catch (OperationException e) {
-            return  Optional.of("it cannot be reverted in group %s: %s".formatted(task.group(), e.getMessage()));
+            return Optional.of("it cannot be reverted in group %s: %s".formatted(task.group(), e.getMessage()));
         }
     }
 

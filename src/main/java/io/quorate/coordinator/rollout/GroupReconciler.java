@@ -116,11 +116,9 @@ record GroupReconciler(GroupGateway gateway, Rollout rollout, GroupTask task, Ro
     }
 
     /** Returns the group's revision. */
- private long raiseFence(long revision) {
-            return gateway.callPrimary(
-                            task.group(), MigrationApi.FENCE, new MigrationApi.Fence(rollout.getId(), revision))
-                    .revision();
-        
+    private long raiseFence(long revision) {
+        return gateway.callPrimary(task.group(), MigrationApi.FENCE, new MigrationApi.Fence(rollout.getId(), revision))
+                .revision();
     }
 
     /** A cancelled task is started too, postponed, so that its group has a record of the cancellation. */

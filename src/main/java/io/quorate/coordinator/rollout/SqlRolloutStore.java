@@ -61,7 +61,7 @@ public final class SqlRolloutStore implements RolloutStore, AutoCloseable {
               restore_id VARBINARY(255) NOT NULL)""";
     private static final String SELECT = "SELECT format_version, document FROM quorate_coordinator.rollouts ";
 
-    // The values of the column "active". 
+    // The values of the column "active".
     private static final int SETTLED = 0;
     private static final int ACTIVE = 1;
     private static final int AWAITING_OPERATOR = 2;

@@ -52,7 +52,8 @@ final class MockFleet implements AutoCloseable {
                             MigrationApi.START,
                             MigrationApi.SHOW,
                             MigrationApi.CONTROL,
-                            MigrationApi.LIST, MigrationApi.FENCE,
+                            MigrationApi.LIST,
+                            MigrationApi.FENCE,
                             MigrationApi.ESTIMATE)
                     .forEach(endpoint -> addMigrationRoute(routes, node.group(), endpoint));
             servers.put(node, HttpServer.start(node.httpAddress(), tls, routes));

@@ -274,7 +274,11 @@ public final class FakeGroups implements GroupGateway {
                     List.of(),
                     List.of(),
                     List.of(),
-                    getRevertState(), GroupMigration.Layout.determineLayout(request.id(), request.statement().startsWith("REVERT"), getState() == State.COMPLETED && getRevertState() != GroupMigration.RevertState.COMPLETED),
+                    getRevertState(),
+                    GroupMigration.Layout.determineLayout(
+                            request.id(),
+                            request.statement().startsWith("REVERT"),
+                            getState() == State.COMPLETED && getRevertState() != GroupMigration.RevertState.COMPLETED),
                     revisions.getOrDefault(List.of(group, request.id()), 0L));
         }
 

@@ -1,18 +1,12 @@
 package io.quorate.node.migration;
 
-import io.quorate.migration.Migrations;
-import io.quorate.store.GroupVersion;
-import io.quorate.store.StoreFixture;
-import java.util.List;
-import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.quorate.migration.DataLossPolicy;
 import io.quorate.migration.MigrationPlan;
 import io.quorate.migration.MigrationSpec;
+import io.quorate.migration.Migrations;
 import io.quorate.schema.ByteWriter;
 import io.quorate.schema.Collation;
 import io.quorate.schema.ConversionVersion;
@@ -24,10 +18,16 @@ import io.quorate.schema.value.Coercion;
 import io.quorate.schema.value.Text;
 import io.quorate.sql.ddl.CreateTable;
 import io.quorate.sql.ddl.DdlParser;
+import io.quorate.store.GroupVersion;
+import io.quorate.store.StoreFixture;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.time.ZoneOffset;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -88,16 +88,19 @@ class DataLossRulesTest {
     void refusesAChangeThatMayLoseDataUntilTheGroupCanCheckIt(@TempDir Path directory) {
         try (StoreFixture fixture = new StoreFixture(directory)) {
             fixture.applyPayload(GroupVersion.V3.encodeEntry());
-            MigrationPlanner planner = new MigrationPlanner(fixture.getStore(), () -> new Migrations(List.of()), null, null);
+            MigrationPlanner planner =
+                    new MigrationPlanner(fixture.getStore(), () -> new Migrations(List.of()), null, null);
             MigrationSpec lossy = planner.createSpec("m1", "shop", "ALTER TABLE items MODIFY label CHAR(40)", false);
             MigrationSpec lossless = planner.createSpec("m2", "shop", "ALTER TABLE items FORCE", false);
 
-            assertThatThrownBy(() -> planner.selectDataLossPolicy(lossy, false)).hasMessageContainingAll("column 'label'", "group version=4");
+            assertThatThrownBy(() -> planner.selectDataLossPolicy(lossy, false))
+                    .hasMessageContainingAll("column 'label'", "group version=4");
             assertThat(planner.selectDataLossPolicy(lossy, true)).isEqualTo(lossy);
             assertThat(planner.selectDataLossPolicy(lossless, false)).isEqualTo(lossless);
 
             fixture.applyPayload(GroupVersion.V4.encodeEntry());
-            assertThat(planner.selectDataLossPolicy(lossy, false).dataLossPolicy()).isEqualTo(DataLossPolicy.REJECT);
+            assertThat(planner.selectDataLossPolicy(lossy, false).dataLossPolicy())
+                    .isEqualTo(DataLossPolicy.REJECT);
         }
     }
 

@@ -44,8 +44,6 @@ public record GroupMigration(
     /** Starts the wait reason of a group that its rollout does not start, because another group rolled back. */
     public static final String HALT_REASON_PREFIX = "not started, because group ";
 
-    
-
     /** Returns the progress, or 0 if it is unknown. */
     public double getMinProgress() {
         return Objects.requireNonNullElse(progress, 0.0);
@@ -85,10 +83,8 @@ public record GroupMigration(
                         && statement.startsWith("REVERT MIGRATION "));
     }
 
-    
-
     public boolean belongsToRollout() {
-        return  rolloutRevision > 0;
+        return rolloutRevision > 0;
     }
 
     /** Returns whether the group does not start until the operator retries another one. */
