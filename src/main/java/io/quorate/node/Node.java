@@ -329,6 +329,7 @@ public final class Node implements AutoCloseable {
                 events::listEvents,
                 () -> Stream.of(
                                 identity.listAlerts(),
+                                storage.listAlerts(),
                                 checks.listAlerts(),
                                 disk.listAlerts(),
                                 migrations.listAlerts(),

@@ -1,5 +1,6 @@
 package io.quorate.node.check;
 
+import io.quorate.base.Majority;
 import io.quorate.cluster.Deadline;
 import io.quorate.cluster.OperationException;
 import io.quorate.cluster.admin.GroupEvent;
@@ -391,7 +392,8 @@ final class DamageMonitor {
     }
 
     private boolean isMajority(Set<String> voters) {
-        return 2 * voters.size() > context.listMembers(Member::voter).size();
+        return Majority.isReached(
+                voters.size(), context.listMembers(Member::voter).size());
     }
 
     private final class LocalNode implements RepairArbiter.Host {
