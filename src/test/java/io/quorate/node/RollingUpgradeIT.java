@@ -24,6 +24,7 @@ import io.quorate.platform.Directories;
 import io.quorate.replication.ReplicationSettings;
 import io.quorate.store.GroupVersion;
 import io.quorate.testing.ClusterFixture;
+import io.quorate.testing.CommandResult;
 import io.quorate.workload.Check;
 import io.quorate.workload.bench.Correctness;
 import io.quorate.workload.group.GroupAdmin;
@@ -104,6 +105,36 @@ class RollingUpgradeIT {
 
         waitUntil("g1-n1 has retired", () -> callNode("g1-n1", NodeApi.STATUS).trust() == NodeStatus.Trust.STALE);
         assertThat(admin.waitForPrimary()).isEqualTo("g1-n2");
+    }
+
+    @Test
+    void refusesMigrationThatAPrimaryOfTheEarlierReleaseWouldRound() throws Exception {
+        RunningGroup group = startCluster();
+        TableModel model = new TableModel(TableShape.ORDERS, TableChange.MAIN_JOB, 10, 1);
+        TableWorkload.loadTable(group.getEndpoints(), model, LOAD).close();
+        String database = "--database=" + TableLayout.DATABASE;
+        String rounding = "ALTER TABLE %s MODIFY price DECIMAL(12,1)".formatted(TableLayout.TABLE);
+        runMigrationCommand(
+                        "start",
+                        "ALTER TABLE %s ADD price DECIMAL(12,2)".formatted(TableLayout.TABLE),
+                        database,
+                        "--id=add")
+                .assertExitCode(0);
+
+        assertThat(runMigrationCommand("revert", "add").assertExitCode(3).stderr())
+                .contains("column 'price'");
+        assertThat(runMigrationCommand("start", rounding, database)
+                        .assertExitCode(3)
+                        .stderr())
+                .contains("column 'price'");
+        runMigrationCommand("start", rounding, database, "--accept-data-loss").assertExitCode(0);
+    }
+
+    private CommandResult runMigrationCommand(String... arguments) {
+        List<String> command = new ArrayList<>(List.of(arguments));
+        command.addFirst("migration");
+        command.addAll(List.of("--wait", "--cluster=" + cluster.getConfig().file()));
+        return CommandResult.runCommand(command.toArray(String[]::new));
     }
 
     private void recoverAsSoleMember(String id) {
