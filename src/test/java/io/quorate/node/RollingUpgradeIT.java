@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.cluster.ClusterConfig;
 import io.quorate.cluster.ClusterFile;
+import io.quorate.cluster.ClusterFileEditor;
 import io.quorate.cluster.Deadline;
+import io.quorate.cluster.GenerationId;
 import io.quorate.cluster.MemoryProfile;
 import io.quorate.cluster.admin.Empty;
 import io.quorate.cluster.admin.Endpoint;
@@ -89,9 +91,9 @@ class RollingUpgradeIT {
         }
     }
 
-    /** The earlier release takes no epochs from the clock, so its recovery has the lower ones. */
+    /** The previous release writes no generation into the cluster file. */
     @Test
-    void followsLaterRecoveryByEarlierRelease() throws Exception {
+    void followsRecoveryByPreviousReleaseOnceFileNamesIt() throws Exception {
         startCluster();
         upgradeProcess("g1-n1");
         List.of("g1-n2", "g1-n3", "g1-n4", "g1-n5")
@@ -103,8 +105,21 @@ class RollingUpgradeIT {
 
         cluster.startProcess("g1-n1", ClusterFixture.TIMEOUT);
 
-        waitUntil("g1-n1 has retired", () -> callNode("g1-n1", NodeApi.STATUS).trust() == NodeStatus.Trust.STALE);
+        assertThat(callNode("g1-n1", NodeApi.STATUS).isServing()).isFalse();
+        assertThat(admin.readGroup().findPrimary()).isEmpty();
+        assertThat(admin.readGroup().generationProblem()).contains("does not decide");
+
+        GenerationId generation =
+                new GenerationId(1, callNode("g1-n2", NodeApi.STATUS).groupId());
+        ClusterFileEditor.writeGeneration(cluster.getConfig().file(), "g1", generation);
+
+        waitUntil(
+                "g1-n1 has read the file",
+                () -> generation
+                        .toString()
+                        .equals(callNode("g1-n1", NodeApi.STATUS).generation()));
         assertThat(admin.waitForPrimary()).isEqualTo("g1-n2");
+        assertThat(callNode("g1-n1", NodeApi.STATUS).isServing()).isFalse();
     }
 
     @Test
