@@ -29,12 +29,17 @@ A plan now has one guard for each parameter, where a key had two. A key that is 
 
 - That `SET c = ?` converts too. It stores the string as a literal would: '9' in a `BIT(8)` is 0x39.
 - That `GREATEST` and `LEAST` look at all arguments. They look at two, so `LEAST(?, ?, d)` compares text.
+- That the bound type of a sibling will do. In `? / (n + ?)`, a fraction in the second parameter must not make the first a decimal. One of 18,756 fresh statements showed this.
 - That an invalid integer is always its integer prefix. '1.5x' is 1 for `+` and 1.5 for `/`. Outside a comparison, such a string gives 1235.
 
-**Error 1235** also answers `~?`, `? << 1` and `? | ?` of strings, which MySQL applies to their bytes; an invalid decimal that `IF` or `NULLIF` would show as its text; and an invalid date outside a comparison or an interval.
+**Error 1235** also answers `~?`, `? << 1` and `? | ?` of strings, which MySQL applies to their bytes; a fractional `? / ?` in an integer context, which MySQL truncates (7 / 2 is 3);
+an invalid decimal that `IF` or `NULLIF` would show as its text; and an invalid date outside a comparison or an interval.
 
 **Remaining differences.** After a second preparation, MySQL can show other trailing zeros, and reads an invalid number as a string. It rejects `-?` in an unsigned context, and has other codes for a few overflows.
 It can warn about an invalid number in an operand that Quorate skips, and the reverse. A parameter that is bound as a number keeps its own type.
+
+Of 22,506 statements from the fresh seeds 9,000 to 9,299, six differed, and five of those led to fixes. Three had the parameter '1e100', for which `DIV` gives 1292 in MySQL; in an exact context other than a comparison, a number of over 81 digits now gives 1235.
+In the last, Connector/J reads `IF(c, int_unsigned, ?)` with a string from 2^63 on as negative, because [the signedness at `PREPARE`](bug-prepared-result-has-wrong-signedness.md) is that for an integer parameter.
 
 **Tests.** `StringParameterTest`, and `StringParameterRun` in `ExpressionDifferentialIT`, which binds strings on both servers for each operator and function with a numeric argument.
 `ServerPair` required a string parameter of a select list to act as MySQL's literal, which was the bug. It now sends such strings to both servers as parameters, in half of the select lists, and integers as before in the others.

@@ -139,7 +139,7 @@ final class StringParameterRun {
     }
 
     private String generateNumber(int depth, boolean requiresCall) {
-        if (depth > 0 && (requiresCall || random.nextInt(4) == 0)) {
+        if (depth > 0 && (requiresCall || random.nextInt(3) == 0)) {
             return expandForm(selectElement(NUMERIC_FORMS), depth - 1, false);
         }
         return switch (random.nextInt(10)) {

@@ -49,7 +49,7 @@ class StringParameterTest extends EngineTestBase {
         for (int round = 0; round < 2; round++) {
             assertThat(first.execute(query, Text.of("9007199254740992"))).isEqualTo("9007199254740993");
             assertThat(first.execute(query, Text.of("0.5"))).isEqualTo("1.5" + "0".repeat(29));
-            assertThat(first.execute(query, Text.of("1e100"))).isEqualTo("1e100");
+            assertThat(first.execute(query, Text.of("1e100"))).isEqualTo("error 1235");
             assertThat(first.execute(query, Text.of("2x"))).isEqualTo("3");
             assertThat(first.execute(query, new Binary(new byte[] {'7'}))).isEqualTo("8");
             assertThat(first.execute(query, 2L)).isEqualTo("3");
@@ -73,6 +73,23 @@ class StringParameterTest extends EngineTestBase {
     void derivesNoTypeFromValueOfOtherParameter() {
         assertThat(first.execute(first.prepare("SELECT GREATEST(?, ?)"), 10L, Text.of("9")))
                 .isEqualTo("9");
+    }
+
+    @Test
+    void derivesTypeFromSiblingBeforeItsParameterWidensIt() {
+        assertThat(first.execute(
+                        first.prepare("SELECT ? / (id + ?) FROM t WHERE id = 1"), Text.of("1"), Text.of("0.5")))
+                .isEqualTo("0.6667");
+    }
+
+    /** MySQL stores 3 for the second execution. */
+    @Test
+    void refusesQuotientThatMysqlTruncates() {
+        PreparedStatement update = first.prepare("UPDATE t SET n = ? / ? WHERE id = 1");
+
+        assertThat(first.execute(update, Text.of("8"), Text.of("2"))).isEqualTo("ok 1");
+        assertThat(first.execute(update, Text.of("7"), Text.of("2"))).isEqualTo("error 1235");
+        assertThat(first.execute("SELECT n FROM t WHERE id = 1")).isEqualTo("4");
     }
 
     @Test

@@ -3,10 +3,14 @@ package io.quorate.sql.expression;
 import static java.util.Objects.requireNonNull;
 
 import io.quorate.schema.SqlException;
+import io.quorate.schema.value.Binary;
 import io.quorate.schema.value.NumericText;
+import io.quorate.schema.value.Text;
 import io.quorate.schema.value.ValueFormat;
+import io.quorate.sql.syntax.Node;
 import java.math.BigDecimal;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +46,9 @@ public final class ParameterBindings {
     /** The filter and the index key of a condition share one guard, and one conversion in each execution. */
     private final Map<Integer, Expression> expressions = new HashMap<>();
 
+    /** The calls that have an integer type in MySQL, unless the value of one of their parameters widens it. */
+    private final IdentityHashMap<Node, ParameterType> integerCalls = new IdentityHashMap<>(1);
+
     ParameterBindings(Binding binding, EvaluationContext context) {
         this.binding = binding;
         this.context = context;
@@ -55,6 +62,22 @@ public final class ParameterBindings {
     /** The first derivation is final, because planning binds a placeholder again without its context. */
     public void addDerivation(int index, Derivation derivation) {
         derivations.putIfAbsent(index, derivation);
+    }
+
+    public void addIntegerCall(Node.Call call, ParameterType type) {
+        integerCalls.put(call, type);
+    }
+
+    /** Returns the type that {@code operand}, the bound {@code node}, has before any parameter has a value. */
+    public ParameterType getPreparedType(Node node, Expression operand) {
+        return node instanceof Node.Parameter(int index)
+                ? derivations.getOrDefault(index, Derivation.STRING).type
+                : integerCalls.getOrDefault(node, ParameterType.of(operand.type()));
+    }
+
+    public boolean isBoundAsString(Node node) {
+        return node instanceof Node.Parameter(int index)
+                && (context.getParameter(index) instanceof Text || context.getParameter(index) instanceof Binary);
     }
 
     public Expression bindParameter(int index) {
@@ -94,6 +117,13 @@ public final class ParameterBindings {
         binding.addGuard(execution -> findActualType(type, parsed.evaluate(execution)) == actualType);
         if (actualType == null) {
             return derivation.invalidText == InvalidText.KEEP ? string : convertInvalidString(string, derivation);
+        }
+        if (actualType == ParameterType.DOUBLE
+                && type != actualType
+                && derivation.invalidText != InvalidText.READ_PREFIX
+                && derivation.invalidText != InvalidText.KEEP) {
+            // Outside a comparison, MySQL's result for a number beyond the range of DECIMAL depends on the operator.
+            return convertInvalidString(string, new Derivation(type, InvalidText.REFUSE));
         }
         Evaluator evaluator = parsed.evaluator();
         return new Expression(

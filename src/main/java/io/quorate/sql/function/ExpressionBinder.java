@@ -158,7 +158,10 @@ public final class ExpressionBinder {
                 bindAssignment(
                         ((Node.UserVariable) call.arguments().getFirst()).name(),
                         call.arguments().getLast());
-            default -> FunctionRegistry.bindCall(new FunctionCall(call, bindArguments(call), binding));
+            default -> {
+                FunctionCall bound = new FunctionCall(call, bindArguments(call), binding);
+                yield ParameterDerivation.refuseTruncatedQuotient(bound, FunctionRegistry.bindCall(bound));
+            }
         };
     }
 

@@ -1,16 +1,20 @@
 package io.quorate.sql.function;
 
 import io.quorate.schema.ColumnType;
+import io.quorate.schema.SqlException;
 import io.quorate.sql.expression.Binding;
 import io.quorate.sql.expression.Expression;
 import io.quorate.sql.expression.ParameterBindings;
 import io.quorate.sql.expression.ParameterBindings.Derivation;
 import io.quorate.sql.expression.ParameterBindings.InvalidText;
 import io.quorate.sql.expression.ParameterType;
+import io.quorate.sql.expression.ResultLimits;
 import io.quorate.sql.parse.ReservedWords;
 import io.quorate.sql.syntax.Node;
+import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -54,6 +58,8 @@ public final class ParameterDerivation {
         }
     }
 
+    private record Sibling(ParameterType type, boolean isColumn) {}
+
     private ParameterDerivation() {}
 
     /** Derives the types in {@code value} from the column that stores it. A placeholder by itself is stored unconverted. */
@@ -78,13 +84,17 @@ public final class ParameterDerivation {
         }
         List<Node> nodes = call.arguments();
         Expression[] arguments = new Expression[nodes.size()];
-        Map<Role, Expression> typedSiblings = new EnumMap<>(Role.class);
+        Map<Role, Sibling> typedSiblings = new EnumMap<>(Role.class);
         for (int index = 0; index < arguments.length; index++) {
             if (!isUntyped(nodes.get(index))) {
                 arguments[index] = binder.bindNode(nodes.get(index));
                 Role role = getRole(call, index);
                 if (role.sharesType() && providesType(call, index)) {
-                    typedSiblings.putIfAbsent(role, arguments[index]);
+                    typedSiblings.putIfAbsent(
+                            role,
+                            new Sibling(
+                                    parameters.getPreparedType(nodes.get(index), arguments[index]),
+                                    arguments[index].isColumn()));
                 }
             }
         }
@@ -100,13 +110,54 @@ public final class ParameterDerivation {
                         : argument;
             }
         }
+        recordIntegerCall(call, arguments, parameters);
         return Arrays.asList(arguments);
     }
 
-    private static Derivation createDerivation(Node.Call call, Node argument, Role role, @Nullable Expression sibling) {
-        ParameterType type = sibling != null
-                ? ParameterType.of(sibling.type())
-                : isArithmetic(call) ? ParameterType.DOUBLE : role.defaultType;
+    /** A fraction in the parameter of {@code n + ?} must not change the type that a sibling of this call derives. */
+    private static void recordIntegerCall(Node.Call call, Expression[] arguments, ParameterBindings parameters) {
+        Set<ParameterType> types = EnumSet.noneOf(ParameterType.class);
+        for (int index = 0; index < arguments.length; index++) {
+            if (getRole(call, index) == Role.RESULT
+                    && !call.arguments().get(index).equals(Node.Literal.OMITTED)) {
+                types.add(parameters.getPreparedType(call.arguments().get(index), arguments[index]));
+            }
+        }
+        if (types.size() == 1 && !call.name().equals("/") && !call.name().equals("UNARY -")) {
+            types.stream()
+                    .filter(type -> type == ParameterType.SIGNED || type == ParameterType.UNSIGNED)
+                    .forEach(type -> parameters.addIntegerCall(call, type));
+        }
+    }
+
+    /**
+     * In an integer context, MySQL truncates the quotient of {@code ? / ?}, unless it has prepared the statement again.
+     * Returns {@code result}, the bound {@code call}, with error 1235 where that matters for strings.
+     */
+    static Expression refuseTruncatedQuotient(FunctionCall call, Expression result) {
+        ParameterBindings parameters = call.binding().getParameters();
+        if (!parameters.arePlaceholders()
+                || !call.getName().equals("/")
+                || !isUntyped(call.syntax())
+                || !call.arguments().stream()
+                        .allMatch(operand -> operand.getKind().isInteger())
+                || !call.syntax().containsNode(parameters::isBoundAsString)) {
+            return result;
+        }
+        ColumnType type = call.getArgument(0).type();
+        return result.mapValue(type, (value, _) -> {
+            BigDecimal quotient = (BigDecimal) value;
+            if (quotient.stripTrailingZeros().scale() > 0) {
+                throw SqlException.unsupported(
+                        "a fractional quotient of two string parameters in an integer context without CAST");
+            }
+            return ResultLimits.fitExactResult(quotient.setScale(0), type, "/");
+        });
+    }
+
+    private static Derivation createDerivation(Node.Call call, Node argument, Role role, @Nullable Sibling sibling) {
+        ParameterType type =
+                sibling != null ? sibling.type() : isArithmetic(call) ? ParameterType.DOUBLE : role.defaultType;
         if (!(argument instanceof Node.Parameter)) {
             return type == ParameterType.BIT_STRING ? Derivation.STRING : Derivation.of(type);
         }
@@ -121,9 +172,17 @@ public final class ParameterDerivation {
         return switch (role) {
             case DIGITS, DATE, DATETIME -> new Derivation(type, InvalidText.KEEP);
             case COMPARED ->
-                type == ParameterType.YEAR_OR_BIT ? Derivation.of(type) : new Derivation(type, InvalidText.READ_PREFIX);
+                type == ParameterType.YEAR_OR_BIT || hasTypedBound(call)
+                        ? Derivation.of(type)
+                        : new Derivation(type, InvalidText.READ_PREFIX);
             default -> Derivation.of(type);
         };
+    }
+
+    /** Such a bound of BETWEEN can make MySQL read the other operands as decimals or doubles. */
+    private static boolean hasTypedBound(Node.Call call) {
+        return call.name().equals("BETWEEN")
+                && call.arguments().stream().skip(1).anyMatch(bound -> !isUntyped(bound));
     }
 
     private static boolean isArithmetic(Node.Call call) {
@@ -170,7 +229,8 @@ public final class ParameterDerivation {
         boolean isLast = index == call.arguments().size() - 1;
         return switch (call.name()) {
             case "COALESCE", "IFNULL", "NULLIF", "ANY_VALUE", "GREATEST", "LEAST" -> Role.RESULT;
-            case "IF", "CASE" -> index % 2 == 1 || isLast ? Role.RESULT : Role.INTEGER;
+            case "IF" -> index > 0 ? Role.RESULT : Role.INTEGER;
+            case "CASE" -> index % 2 == 1 || isLast ? Role.RESULT : Role.STRING;
             case "SIMPLE CASE" -> (index > 0 && index % 2 == 0) || isLast ? Role.RESULT : Role.COMPARED;
             case "=", "<>", "<", "<=", ">", ">=", "<=>", "BETWEEN", "IN", "FIELD", "STRCMP" -> Role.COMPARED;
             case "DIV" -> Role.DIVIDED;
