@@ -117,7 +117,7 @@ public final class StatusCommand extends ClusterCommand {
                                         ? "no problems:"
                                         : "problems=" + report.problems().size(),
                                 groups.stream()
-                                        .filter(group -> group.primary() != null)
+                                        .filter(GroupReport::acceptsWrites)
                                         .count(),
                                 groups.size(),
                                 report.countReachableNodes(),

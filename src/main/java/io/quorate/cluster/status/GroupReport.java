@@ -12,12 +12,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * One group in {@code quorate status --format json}. Unknown values are null.
  *
+ * @param pendingMembers the members that a recovered or restored group awaits before it accepts writes
  * @param failuresTolerated how many more nodes can fail with the group still writable
  */
 public record GroupReport(
         String name,
         @Nullable Long epoch,
         @Nullable String primary,
+        @Nullable List<String> pendingMembers,
         @Nullable Long commitIndex,
         int reachableCount,
         int failuresTolerated,
@@ -46,6 +48,7 @@ public record GroupReport(
                 view.name(),
                 view.findEpoch().orElse(null),
                 primary,
+                view.findPrimaryStatus().map(NodeStatus::listPendingMembers).orElse(null),
                 view.listStatuses().stream()
                         .map(NodeStatus::commitIndex)
                         .max(Long::compare)
@@ -54,6 +57,10 @@ public record GroupReport(
                 view.countFailuresTolerated(),
                 view.nodes().stream().map(node -> describeNode(node, primary)).toList(),
                 ProblemFinder.findProblems(view));
+    }
+
+    public boolean acceptsWrites() {
+        return primary != null && (pendingMembers == null || pendingMembers.isEmpty());
     }
 
     private static NodeReport describeNode(NodeView node, @Nullable String primary) {

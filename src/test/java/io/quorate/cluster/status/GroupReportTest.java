@@ -21,6 +21,7 @@ class GroupReportTest {
     @Test
     void reportsHealthyGroupWithoutProblems() {
         assertThat(buildReport().problems()).isEmpty();
+        assertThat(buildReport().acceptsWrites()).isTrue();
         assertThat(buildReport().failuresTolerated()).isEqualTo(2);
     }
 
@@ -28,6 +29,7 @@ class GroupReportTest {
     void explainsWhyRecoveredGroupRefusesWrites() {
         group.setPending(2, 3, 4, 5).setFormerData(3).setUnreachable(4, 5);
 
+        assertThat(buildReport().acceptsWrites()).isFalse();
         assertThat(buildReport().problems().getFirst().severity()).isEqualTo(Problem.Severity.CRITICAL);
         assertThat(buildReport().problems())
                 .map(Problem::description)
