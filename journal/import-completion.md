@@ -22,6 +22,15 @@ guarantee. `--trust-binlog` is the former behavior, for an operator who knows th
 The comparison can now take hours, so it left the request's thread (`ImportCompleter`). It ignores the rate limit, reports its progress, and ends when the
 source becomes writable. `variables_info.SET_TIME` shows a writable period between two checks.
 
+`ImportBenchmark` with 1 million rows and `-Dwrites=3000`, alternating, on 32 vCPUs at a load average of 43 to 61 from other work:
+
+| | Last write there to first write here | The earlier verification |
+|---|---|---|
+| Default | 6.70, 7.50, 7.60 s | 7.6, 7.7, 9.4 s |
+| `--trust-binlog` | 0.12, 0.23, 0.16 s | 7.8, 9.7, 9.0 s |
+
+At that rate, a billion rows are two hours of downtime. An idle machine was not measured.
+
 ## Nothing can commit
 
 The guess was that `XA RECOVER` suffices. On MySQL 8.4.2:
