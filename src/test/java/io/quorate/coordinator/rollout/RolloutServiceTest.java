@@ -1085,14 +1085,14 @@ class RolloutServiceTest {
 
     @Test
     void keepsProgressWhenAGroupTurnsOutToBeSlower() {
-        groups.estimates.put("g5", new MigrationApi.Estimate(1_000, 100));
+        groups.failingRequests.add("g5");
         startRollout(0, 2, false);
         groups.finishBackfills("g1");
         service.advanceRollouts();
         double previousProgress = service.showRollout("m1").progress();
 
-        groups.failingRequests.add("g2");
-        groups.etaSeconds.put("g3", 1000.0);
+        groups.estimates.put("g5", new MigrationApi.Estimate(1_000_000, 10_000));
+        groups.failingRequests.clear();
         service.advanceRollouts();
 
         assertThat(service.showRollout("m1").progress()).isGreaterThanOrEqualTo(previousProgress);
