@@ -21,6 +21,6 @@ Such a report cannot be told from that of a group whose other members were repla
 
 **Fix.** `NodeState` and `Attach` [name the group and its id](group-generations.md), a node refuses an attachment for another, and from group version 4 the name is
 in the replicated state. The heuristic is deleted, and its cost with it. A node of 0.2.0 sends no name, so a router accepts it only as a member of what the upgraded nodes report.
-Data that has never been at version 4 has no name; if it moves, routers and commands see two generations and refuse.
+Data that has never had a primary under this release has no name; if it moves, routers and commands see two generations and refuse.
 
 **Tests.** `MovedNodeIT`, `GenerationTrackerTest` and `RelaySessionTest.refusesAttachmentForOtherGroupOrGeneration`.

@@ -27,7 +27,8 @@ A stray node can thus stop a group that 0.2.0 has recovered, until one line is a
 of the file's nodes from the start, an abandoned one with a fast clock is such a member too. A node that knows a named generation therefore ignores those messages.
 
 **The name.** Relay messages carry the group's name and id ([moved node](bug-moved-node-redirects-router.md)). The name is replicated together with the id,
-because a backup can be restored under another name. Every node flushes it, since a node that has moved reaches no primary and replays no log.
+because a backup can be restored under another name. A node that has moved reaches no primary and replays no log, so each node also keeps the name in a file
+from its first contact with a primary. Flushing the record instead left a second after the creation of a group uncovered, in which `MovedNodeIT` once killed its node.
 
 **Cost.** The primary of a recovered group, and its nodes without a primary, read the others' status twice a second. Such a node's start waits about 1 s for silent hosts.
 0.2.0 refuses a file with the new key. A router closes the sessions of a replaced generation, and no longer needs a restart.

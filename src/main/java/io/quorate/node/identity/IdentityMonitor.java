@@ -49,10 +49,10 @@ public final class IdentityMonitor implements AutoCloseable {
     private final Dependencies node;
     private final ClusterFileWatcher clusterFile;
     private final GroupNameRecord nameRecord;
+    private final GroupNameMarker nameMarker;
     private final LocalIdentity identity;
     private final ServingPolicy policy;
     private volatile GroupSelection selection = GroupSelection.NONE;
-    private @Nullable String flushedName;
     private @Nullable ClusterClient client;
     private @Nullable PeriodicTask task;
 
@@ -62,11 +62,11 @@ public final class IdentityMonitor implements AutoCloseable {
         this.node = node;
         clusterFile = new ClusterFileWatcher(cluster);
         nameRecord = GroupNameRecord.open(node.store());
+        nameMarker = new GroupNameMarker(config.dataDirectory());
         GroupConfig group = cluster.getGroup(config.group());
-        identity = new LocalIdentity(group, node.groupId(), nameRecord::findName);
+        identity = new LocalIdentity(group, node.groupId(), this::findStoredName);
         policy = new ServingPolicy(group.nodes().size() > 1
                 && isRestartedSoleMember(node.replica().fetchStatus().join()));
-        flushedName = nameRecord.findName(node.groupId().getAsLong());
     }
 
     /** Returns after the first decision. Call it before the protocol starts, so that a refused node never has a role. */
@@ -203,7 +203,12 @@ public final class IdentityMonitor implements AutoCloseable {
         }
     }
 
-    /** Logs the name on the primary, and flushes it on every node, because a node that has moved replays no log. */
+    private @Nullable String findStoredName(long groupId) {
+        String name = nameRecord.findName(groupId);
+        return name == null ? nameMarker.findName(groupId) : name;
+    }
+
+    /** Logs the name on the primary. Peers connect only under one name, so any node with a primary may save it. */
     private void saveGroupName() {
         LocalIdentity.Snapshot snapshot = identity.getSnapshot();
         String storedName = nameRecord.findName(snapshot.groupId());
@@ -214,9 +219,8 @@ public final class IdentityMonitor implements AutoCloseable {
             // After a failure, the next check repeats it.
             node.commits().submit(epoch, GroupNameRecord.encodeEntry(snapshot.groupId(), snapshot.name()), _ -> {});
         }
-        if (storedName != null && !storedName.equals(flushedName)) {
-            node.store().flush();
+        if (node.replica().getRoleState().primary() != null) {
+            nameMarker.saveName(snapshot.groupId(), snapshot.name());
         }
-        flushedName = storedName;
     }
 }
