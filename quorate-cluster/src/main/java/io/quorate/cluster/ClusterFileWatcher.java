@@ -1,0 +1,31 @@
+package io.quorate.cluster;
+
+import io.quorate.base.OperationException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Follows edits of the cluster file, so that a running process learns of added groups and new generations. Thread-safe. */
+public final class ClusterFileWatcher {
+    private static final Logger LOG = LoggerFactory.getLogger(ClusterFileWatcher.class);
+
+    private ClusterConfig config;
+    private long modificationMillis;
+
+    public ClusterFileWatcher(ClusterConfig initial) {
+        config = initial;
+    }
+
+    /** Reads the file if it has changed, and returns its last valid content. */
+    public synchronized ClusterConfig readConfig() {
+        long currentModificationMillis = config.file().toFile().lastModified();
+        if (currentModificationMillis != modificationMillis) {
+            modificationMillis = currentModificationMillis;
+            try {
+                config = ClusterFile.read(config.file());
+            } catch (OperationException e) {
+                LOG.warn("keeping the previous content of the cluster file: {}", e.getMessage());
+            }
+        }
+        return config;
+    }
+}

@@ -1,0 +1,146 @@
+package io.quorate.node.check;
+
+import io.quorate.commit.CommitService;
+import io.quorate.replication.Member;
+import io.quorate.replication.NodeId;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Is active from a start with tables that another program has opened, until a pass has compared them. Thread-safe. */
+final class ExternalOpenGuard {
+    static final String REASON = "another program has opened its tables, and they have not been compared since";
+
+    private static final Logger LOG = LoggerFactory.getLogger(ExternalOpenGuard.class);
+    private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(2);
+    private static final long NO_INDEX = -1;
+
+    /**
+     * What is known about the origin of a node's tables.
+     *
+     * @param uncompared whether another program may have changed them since their last comparison
+     * @param startIndex the least start index for the sender, or {@code NO_INDEX} except from the primary
+     * @param unconfirmedCopy see {@link SnapshotMarker}
+     */
+    record Response(boolean uncompared, long startIndex, boolean unconfirmedCopy, boolean damaged) {}
+
+    private final CheckContext context;
+    private final RepairArbiter arbiter;
+    private final PeerService<Boolean, Response> service;
+    private volatile boolean isUncompared;
+
+    /** A pass needs a primary, so the guard stays inactive once it has seen that no voter could be one. */
+    private volatile boolean isEveryVoterUncompared;
+
+    /** Only a pass or a repair that starts at this log index or later has read the present tables. */
+    private long startIndex = NO_INDEX;
+
+    private long initialLogIndex = NO_INDEX;
+
+    /** Must precede the start of replication. */
+    ExternalOpenGuard(CheckContext context, RepairArbiter arbiter, SnapshotMarker snapshotMarker) {
+        this.context = context;
+        this.arbiter = arbiter;
+        isUncompared = context.store().wasOpenedExternally();
+        service = new PeerService<>(
+                context,
+                "external-open",
+                Boolean.class,
+                Response.class,
+                Thread::startVirtualThread,
+                (peer, _) -> new Response(
+                        isUncompared,
+                        computeStartIndex(peer.name()),
+                        snapshotMarker.isUnconfirmed(),
+                        context.store().isDamaged()));
+        if (isUncompared) {
+            LOG.warn("this node does not serve: {}", REASON);
+        }
+    }
+
+    boolean isActive() {
+        return isUncompared && !isEveryVoterUncompared;
+    }
+
+    /** Requests a pass, and ends the guard after that pass, a snapshot or an operator's choice of this node. Blocks. */
+    synchronized void pollComparison(Supplier<Optional<CheckState>> stateReader) {
+        if (!isUncompared) {
+            return;
+        }
+        if (startIndex == NO_INDEX) {
+            startIndex = fetchStartIndex();
+        }
+        if (startIndex != NO_INDEX
+                && stateReader.get().filter(this::isAccepted).isPresent()
+                && !context.store().isDamaged()) {
+            context.store().clearExternalOpen();
+        }
+        isUncompared = context.store().wasOpenedExternally();
+        if (!isUncompared) {
+            return;
+        }
+        if (startIndex != NO_INDEX && !context.store().isDamaged()) {
+            // The request makes the primary run a pass that includes this node.
+            arbiter.requestLease(startIndex);
+        }
+        if (isActive() && context.replica().getRoleState().primary() == null) {
+            Set<String> voters = context.listMembers(Member::voter);
+            isEveryVoterUncompared = !voters.isEmpty()
+                    && selectNodes(fetchOrigins(voters), Response::uncompared).equals(voters);
+        }
+    }
+
+    /** Returns the responses of those of {@code nodes} that answer. Blocks. */
+    Map<String, Response> fetchOrigins(Set<String> nodes) {
+        return service.callNodesWithRetry(nodes, true, RESPONSE_TIMEOUT);
+    }
+
+    static Set<String> selectNodes(Map<String, Response> origins, Predicate<Response> condition) {
+        Set<String> nodes = new TreeSet<>(origins.keySet());
+        nodes.removeIf(node -> !condition.test(origins.get(node)));
+        return nodes;
+    }
+
+    /** Asks the primary, because an old or lost log ends before passes that catch-up will replay. */
+    private long fetchStartIndex() {
+        if (initialLogIndex == NO_INDEX) {
+            // A damaged log can end before the applied index.
+            initialLogIndex = Math.max(
+                    context.replica().fetchStatus().join().lastPosition().index(),
+                    context.store().getAppliedIndex());
+        }
+        NodeId primary = context.replica().getRoleState().primary();
+        Response response = primary == null
+                ? null
+                : service.callNodes(Set.of(primary.name()), true, RESPONSE_TIMEOUT)
+                        .get(primary.name());
+        return response == null || response.startIndex() == NO_INDEX
+                ? NO_INDEX
+                : Math.max(initialLogIndex, response.startIndex());
+    }
+
+    private long computeStartIndex(String node) {
+        if (context.commits().getWritableEpoch() == CommitService.NO_EPOCH) {
+            return NO_INDEX;
+        }
+        CheckState state = CheckState.readState(context.store());
+        CheckState.Reference reference = state.reference();
+        // The choice of the node can precede its first request.
+        return reference != null && node.equals(state.getReferenceNode())
+                ? reference.logIndex()
+                : context.store().getAppliedIndex();
+    }
+
+    private boolean isAccepted(CheckState state) {
+        String node = context.getNodeName();
+        CheckState.Reference reference = state.reference();
+        return state.progress().hasCovered(node, startIndex)
+                || (reference != null && node.equals(state.getReferenceNode()) && reference.logIndex() >= startIndex);
+    }
+}

@@ -1,0 +1,186 @@
+package io.quorate.node.check;
+
+import io.quorate.base.Deadline;
+import io.quorate.base.OperationException;
+import io.quorate.cluster.admin.check.CheckApi;
+import io.quorate.cluster.admin.check.CheckPass;
+import io.quorate.cluster.admin.check.ScanPosition;
+import io.quorate.node.replica.TableRepair;
+import io.quorate.replication.NodeId;
+import io.quorate.replication.Role;
+import io.quorate.replication.RoleState;
+import io.quorate.store.GroupVersion;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Withholds the reads of a snapshot's receiver for a bounded time, in which the primary compares it with the other nodes
+ * (journal/bug-silent-damage-is-served.md). Thread-safe.
+ */
+final class SnapshotGuard {
+    private static final Logger LOG = LoggerFactory.getLogger(SnapshotGuard.class);
+    private static final String REASON = "it is comparing the snapshot that it has installed with other nodes";
+
+    /** Counted from the time at which the node could serve. */
+    private static final Duration COMPARISON_TIMEOUT = Duration.ofSeconds(5);
+
+    private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
+
+    /** The source, the receiver and a third node. */
+    private static final int MIN_NODE_COUNT = 3;
+
+    /** Asks for a step over {@code positions}, or for the plan of a pass if that is null. */
+    record Request(@Nullable List<ScanPosition> positions) {}
+
+    /** {@code remaining} is null if the node cannot run the step. {@code idle} is {@link CheckRunner#wasGroupIdle}. */
+    record Response(@Nullable List<ScanPosition> remaining, List<CheckApi.RangeResult> ranges, boolean idle) {}
+
+    private final CheckContext context;
+    private final TableRepair repair;
+    private final CheckRunner runner;
+    private final SnapshotMarker marker;
+    private final Runnable passRequester;
+    private final PeerService<Request, Response> service;
+
+    /** The snapshots since the last comparison. */
+    private final AtomicLong uncomparedCount = new AtomicLong();
+
+    /** Must precede the start of replication. {@code passRequester} runs on the primary after an unfinished comparison. */
+    SnapshotGuard(
+            CheckContext context,
+            TableRepair repair,
+            CheckRunner runner,
+            SnapshotMarker marker,
+            Runnable passRequester) {
+        this.context = context;
+        this.repair = repair;
+        this.runner = runner;
+        this.marker = marker;
+        this.passRequester = passRequester;
+        service = new PeerService<>(
+                context,
+                "snapshot-check",
+                Request.class,
+                Response.class,
+                Thread::startVirtualThread,
+                (peer, request) -> answerRequest(peer.name(), request));
+        repair.setSnapshotGuard(this::recordSnapshot, this::findReadObstacle);
+    }
+
+    private synchronized void recordSnapshot(long appliedIndex) {
+        marker.writeMarker(appliedIndex);
+        uncomparedCount.incrementAndGet();
+    }
+
+    /** A comparison needs a primary, and a group without one needs every replica for its reads. */
+    private @Nullable String findReadObstacle() {
+        if (uncomparedCount.get() == 0) {
+            return null;
+        }
+        RoleState state = context.replica().getRoleState();
+        return state.role() == Role.REPLICA && state.primary() != null ? REASON : null;
+    }
+
+    /** Call it periodically, from one thread. Blocks. */
+    void pollComparison() {
+        long count = uncomparedCount.get();
+        long snapshotIndex = marker.getSnapshotIndex();
+        if (count == 0) {
+            if (snapshotIndex != SnapshotMarker.NO_INDEX && isCoveredByPass(snapshotIndex)) {
+                finishComparison(count, true);
+            }
+        } else if (repair.isCaughtUp() && !context.replica().isSnapshotPending()) {
+            boolean isConfirmed = false;
+            try {
+                isConfirmed = context.store().getGroupVersion().isAtLeast(GroupVersion.V4)
+                        && context.listMembers(_ -> true).size() >= MIN_NODE_COUNT
+                        && compareTables(Deadline.after(COMPARISON_TIMEOUT));
+                LOG.info(
+                        "compared the snapshot with other nodes: log_index={}, complete={}",
+                        snapshotIndex,
+                        isConfirmed);
+            } finally {
+                finishComparison(count, isConfirmed);
+            }
+        }
+    }
+
+    /** Does nothing if another snapshot has been installed since {@code uncomparedCount} was {@code expectedCount}. */
+    private synchronized void finishComparison(long expectedCount, boolean isConfirmed) {
+        if (uncomparedCount.compareAndSet(expectedCount, 0) && isConfirmed) {
+            marker.deleteMarker();
+        }
+    }
+
+    private boolean isCoveredByPass(long snapshotIndex) {
+        if (context.store().isDamaged()) {
+            return false;
+        }
+        PassProgress progress = CheckState.readState(context.store()).progress();
+        Set<String> coveredNodes =
+                context.listMembers(member -> progress.hasCovered(member.id().name(), snapshotIndex));
+        return coveredNodes.contains(context.getNodeName()) && coveredNodes.size() >= MIN_NODE_COUNT;
+    }
+
+    /** Returns whether a third node has confirmed every range. A group with traffic compares only the first ranges. */
+    private boolean compareTables(Deadline deadline) {
+        CheckPass pass = null;
+        boolean isConfirmed = true;
+        while (pass == null || !pass.isFinished()) {
+            NodeId primary = context.replica().getRoleState().primary();
+            if (primary == null || deadline.isExpired()) {
+                return false;
+            }
+            long startNanos = System.nanoTime();
+            Request request = new Request(pass == null ? null : pass.listNextPositions());
+            Response response = service.callNodes(Set.of(primary.name()), request, deadline.getRemaining())
+                    .get(primary.name());
+            List<ScanPosition> remaining = response == null ? null : response.remaining();
+            if (response == null || remaining == null) {
+                deadline.sleepAtMost(RETRY_INTERVAL);
+            } else if (pass == null) {
+                pass = new CheckPass(remaining);
+            } else {
+                List<ScanPosition> next = remaining.stream()
+                        .filter(position -> response.idle() || position.isAtFirstRange())
+                        .toList();
+                isConfirmed &= next.size() == remaining.size()
+                        && response.ranges().stream().allMatch(this::isConfirmedByThirdNode);
+                pass = pass.advancePositions(next);
+                if (response.ranges().isEmpty() && !pass.isFinished()) {
+                    deadline.sleepAtMost(RETRY_INTERVAL);
+                } else if (!response.idle() && !pass.isFinished()) {
+                    deadline.sleepAtMost(
+                            Duration.ofNanos((System.nanoTime() - startNanos) * CheckPacing.FIRST_RANGE_PAUSE_FACTOR));
+                }
+            }
+        }
+        return isConfirmed;
+    }
+
+    private boolean isConfirmedByThirdNode(CheckApi.RangeResult range) {
+        return range.confirmedNodes().contains(context.getNodeName())
+                && range.confirmedNodes().size() >= MIN_NODE_COUNT;
+    }
+
+    private Response answerRequest(String receiver, Request request) {
+        try {
+            if (request.positions() == null) {
+                return new Response(runner.planPass().positions(), List.of(), false);
+            }
+            CheckApi.StepResult step = runner.runStep(
+                    new CheckApi.StepRequest(request.positions(), false), Set.of(receiver), RewritePolicy.RESTART);
+            if (!step.remaining().isEmpty()) {
+                passRequester.run();
+            }
+            return new Response(step.remaining(), step.ranges(), runner.wasGroupIdle());
+        } catch (OperationException e) {
+            return new Response(null, List.of(), false);
+        }
+    }
+}

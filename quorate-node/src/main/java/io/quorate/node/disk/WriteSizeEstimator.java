@@ -1,0 +1,144 @@
+package io.quorate.node.disk;
+
+import static java.util.Objects.requireNonNull;
+
+import io.quorate.base.ByteReader;
+import io.quorate.base.ByteWriter;
+import io.quorate.base.SqlException;
+import io.quorate.migration.Migration;
+import io.quorate.migration.MigrationPlan;
+import io.quorate.migration.Stage;
+import io.quorate.schema.ConversionVersion;
+import io.quorate.schema.TableDefinition;
+import io.quorate.schema.codec.RowConverter;
+import io.quorate.store.RowSizeMeter;
+import io.quorate.store.catalog.Catalog;
+import io.quorate.store.payload.PayloadKind;
+import io.quorate.store.payload.RowChange;
+import io.quorate.store.payload.SessionResult;
+import io.quorate.store.payload.WriteEntryBuilder.TableHeader;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Computes what a write entry adds to the table files of each node: its rows, their index entries, and both again for a
+ * running build. That can be a hundred times the size of the entry. Thread-safe.
+ */
+public final class WriteSizeEstimator {
+    /** Bounds the meters of dropped tables. */
+    private static final int MAX_IDLE_METER_COUNT = 1024;
+
+    private final Supplier<Catalog> catalog;
+    private final LongFunction<Optional<Migration>> queueHeadFinder;
+
+    /** By table id. A thread removes a meter while it uses it. */
+    private final Map<Long, TableMeter> idleMeters = new ConcurrentHashMap<>();
+
+    /** {@code queueHeadFinder} returns the oldest unfinished migration of a table id. */
+    public WriteSizeEstimator(Supplier<Catalog> catalog, LongFunction<Optional<Migration>> queueHeadFinder) {
+        this.catalog = catalog;
+        this.queueHeadFinder = queueHeadFinder;
+    }
+
+    /** Returns 0 for an entry of an outdated layout, which apply rejects. */
+    public long estimateTableBytes(byte[] writePayload) {
+        ByteReader reader = new ByteReader(writePayload);
+        PayloadKind.readHeader(reader);
+        SessionResult.readOptional(reader);
+        List<TableHeader> headers = reader.readList(() -> TableHeader.read(reader));
+        Catalog current = catalog.get();
+        Map<Long, TableMeter> meters = new HashMap<>(2);
+        for (TableHeader header : headers) {
+            if (!header.isCurrent(current)) {
+                return 0;
+            }
+            meters.computeIfAbsent(header.tableId(), id -> takeMeter(requireNonNull(current.findTable(id))));
+        }
+        long byteCount = 0;
+        while (reader.hasRemaining()) {
+            TableMeter meter =
+                    requireNonNull(meters.get(headers.get(reader.readVarInt()).tableId()));
+            byteCount += meter.measureChange(RowChange.read(reader));
+        }
+        if (idleMeters.size() >= MAX_IDLE_METER_COUNT) {
+            idleMeters.clear();
+        }
+        idleMeters.putAll(meters);
+        return byteCount;
+    }
+
+    private TableMeter takeMeter(TableDefinition table) {
+        Migration migration = queueHeadFinder.apply(table.id()).orElse(null);
+        MigrationPlan plan =
+                migration != null && migration.stage() instanceof Stage.Running running ? running.plan() : null;
+        TableMeter meter = idleMeters.remove(table.id());
+        if (meter != null && meter.table.equals(table) && Objects.equals(meter.plan, plan)) {
+            return meter;
+        }
+        return new TableMeter(
+                table,
+                plan,
+                migration == null ? ZoneOffset.UTC : migration.spec().zone());
+    }
+
+    /** Measures the changes of one layout, and of the build that {@code plan} describes. Not thread-safe. */
+    private static final class TableMeter {
+        final TableDefinition table;
+        final @Nullable MigrationPlan plan;
+        private final RowSizeMeter sourceMeter;
+        private final @Nullable RowSizeMeter buildMeter;
+        private final @Nullable RowConverter converter;
+
+        TableMeter(TableDefinition table, @Nullable MigrationPlan plan, ZoneId zone) {
+            this.table = table;
+            this.plan = plan;
+            sourceMeter = new RowSizeMeter(table, table.indexes());
+            if (plan != null && plan.source().equals(table)) {
+                buildMeter = new RowSizeMeter(plan.target(), plan.listBuiltIndexes());
+                converter = plan.getMethod() == MigrationPlan.Method.REWRITE
+                        ? new RowConverter(
+                                table,
+                                plan.target(),
+                                zone,
+                                ConversionVersion.LATEST,
+                                (target, expressions, _) ->
+                                        new PlaceholderEvaluator(target, expressions.generatedColumns()),
+                                null)
+                        : null;
+            } else {
+                buildMeter = null;
+                converter = null;
+            }
+        }
+
+        long measureChange(RowChange change) {
+            long byteCount = sourceMeter.measureChange(change.before(), change.after());
+            return buildMeter == null
+                    ? byteCount
+                    : byteCount + buildMeter.measureChange(convertRow(change.before()), convertRow(change.after()));
+        }
+
+        /** A row that does not fit the new layout has no entries in the build. */
+        private byte @Nullable [] convertRow(byte @Nullable [] image) {
+            if (image == null || converter == null) {
+                return image;
+            }
+            ByteWriter converted = new ByteWriter();
+            try {
+                converter.convertRow(image, 0, image.length, converted);
+                return converted.toByteArray();
+            } catch (SqlException _) {
+                return null;
+            }
+        }
+    }
+}

@@ -1,0 +1,94 @@
+package io.quorate.node.migration;
+
+import io.quorate.commit.CommitService;
+import io.quorate.migration.MigrationPlan;
+import io.quorate.sql.session.SqlEngine;
+import io.quorate.transaction.TableHold;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Commits DDL and migration entries. No method blocks, and futures fail with {@code SqlException}. Thread-safe. */
+final class EntryCommitter {
+    private static final Executor AFTER_LARGE_COMMIT_TIMEOUT =
+            CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS, Runnable::run);
+
+    interface HeldAction {
+        CompletableFuture<@Nullable Void> runWhileHeld(CompletableFuture<?> drained);
+    }
+
+    private final CommitService commitService;
+    private final Supplier<SqlEngine> engine;
+
+    EntryCommitter(CommitService commitService, Supplier<SqlEngine> engine) {
+        this.commitService = commitService;
+        this.engine = engine;
+    }
+
+    /** Completes once the entry is committed and applied on this node. */
+    CompletableFuture<@Nullable Void> commitPayload(long epoch, byte[] payload) {
+        return CommitService.adaptCallback(callback -> commitService.submit(epoch, payload, callback));
+    }
+
+    /** Completes once a majority has confirmed that this node is still the primary of {@code epoch}. */
+    CompletableFuture<@Nullable Void> confirmPrimary(long epoch) {
+        return CommitService.adaptCallback(callback -> commitService.confirmRead(epoch, callback));
+    }
+
+    /** Completes once the commits that a table has in progress are applied or have failed. Delays no write. */
+    CompletableFuture<@Nullable Void> awaitCommits(long tableId) {
+        return engine.get().awaitCommits(tableId);
+    }
+
+    /** See {@link SqlEngine#runWithSchemaLock}. */
+    CompletableFuture<@Nullable Void> runWithSchemaLock(Supplier<CompletableFuture<@Nullable Void>> action) {
+        return engine.get().runWithSchemaLock(action);
+    }
+
+    /** Like {@link #runCutOver} for an {@code action} that no open transaction survives, and that may reset the table's counter. */
+    CompletableFuture<@Nullable Void> runWithWritesHeld(long tableId, HeldAction action) {
+        return runWithWritesHeld(tableId, true, action);
+    }
+
+    CompletableFuture<@Nullable Void> runWithWritesHeld(long tableId, boolean resetsCounter, HeldAction action) {
+        return runWhenDrained(() -> engine.get().holdWrites(tableId), resetsCounter, action);
+    }
+
+    /**
+     * Holds the writes to the table of {@code plan}, and lets open transactions continue if their rows stay valid. {@code
+     * action} gets a future that completes once the earlier writes are applied. The hold ends with its result.
+     */
+    CompletableFuture<@Nullable Void> runCutOver(MigrationPlan plan, HeldAction action) {
+        long tableId = plan.source().id();
+        boolean resetsCounter = plan.hasRule(MigrationPlan.Rule.RESET_AUTO_INCREMENT);
+        boolean keepsRows = plan.getMethod() == MigrationPlan.Method.METADATA && !resetsCounter;
+        return runWhenDrained(
+                () -> keepsRows
+                        ? engine.get().holdCommits(tableId)
+                        : engine.get().holdWrites(tableId),
+                resetsCounter,
+                action);
+    }
+
+    /** A large transaction is applied before the hold begins, so that the held writes do not wait for it. */
+    private CompletableFuture<@Nullable Void> runWhenDrained(
+            Supplier<TableHold> holdOpener, boolean resetsCounter, HeldAction action) {
+        TableHold largeCommits = engine.get().holdLargeCommits();
+        return largeCommits
+                .getDrained()
+                .thenCompose(_ -> {
+                    // LOCK TABLES can delay the holds without limit.
+                    AFTER_LARGE_COMMIT_TIMEOUT.execute(largeCommits::close);
+                    TableHold hold = holdOpener.get();
+                    return action.runWhileHeld(hold.getDrained()).whenComplete((_, failure) -> {
+                        if (resetsCounter && failure == null) {
+                            hold.discardAutoIncrementCounter();
+                        }
+                        hold.close();
+                    });
+                })
+                .whenComplete((_, _) -> largeCommits.close());
+    }
+}

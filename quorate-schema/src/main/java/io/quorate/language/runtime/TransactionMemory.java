@@ -1,0 +1,55 @@
+package io.quorate.language.runtime;
+
+import io.quorate.base.ErrorCode;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/**
+ * Opens the memory accounts of transactions, which cannot wait for the pool. Large ones that grow together would all
+ * find it empty at once, so only one of them at a time may use its headroom. The others fail, and their rollbacks let
+ * that one finish. Thread-safe.
+ */
+public final class TransactionMemory {
+    private static final int HEADROOM_DIVISOR = 8;
+    private static final long LARGE_TRANSACTION_BYTES = 1 << 20;
+
+    private final Semaphore pool;
+    private final int headroomChunkCount;
+    private final AtomicBoolean isHeadroomTaken = new AtomicBoolean();
+
+    /** {@code pool} must be unused. */
+    public TransactionMemory(Semaphore pool) {
+        this.pool = pool;
+        headroomChunkCount = pool.availablePermits() / HEADROOM_DIVISOR;
+    }
+
+    public MemoryAccount openAccount(long limitBytes, String description) {
+        return new MemoryAccount(
+                new TransactionReservation(), limitBytes, ErrorCode.TRANSACTION_TOO_LARGE, description);
+    }
+
+    private final class TransactionReservation implements MemoryAccount.Reservation {
+        private final MemoryAccount.Reservation chunks = new MemoryAccount.PoolReservation(pool);
+        private boolean ownsHeadroom;
+
+        @Override
+        public boolean growTo(long bytes) {
+            if (bytes > LARGE_TRANSACTION_BYTES && !ownsHeadroom && pool.availablePermits() < headroomChunkCount) {
+                ownsHeadroom = isHeadroomTaken.compareAndSet(false, true);
+                if (!ownsHeadroom) {
+                    return false;
+                }
+            }
+            return chunks.growTo(bytes);
+        }
+
+        @Override
+        public void releaseChunks() {
+            chunks.releaseChunks();
+            if (ownsHeadroom) {
+                ownsHeadroom = false;
+                isHeadroomTaken.set(false);
+            }
+        }
+    }
+}

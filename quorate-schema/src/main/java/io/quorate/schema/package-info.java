@@ -1,0 +1,5 @@
+/** Column types, table definitions and their changes. */
+@NullMarked
+package io.quorate.schema;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,176 @@
+package io.quorate.sql.access;
+
+import static java.util.Objects.requireNonNull;
+
+import io.quorate.language.expression.EvaluationContext;
+import io.quorate.language.expression.Expression;
+import io.quorate.schema.codec.KeyCodec;
+import io.quorate.store.Cursor;
+import io.quorate.store.ReadView;
+import io.quorate.transaction.TableLayout;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** An index, the ranges to read from it and the predicate that rows must satisfy. Immutable once planned. */
+public final class AccessPath {
+    /** The scan direction that produces the requested order, if any does. */
+    enum Direction {
+        ASCENDING,
+        DESCENDING,
+        UNORDERED
+    }
+
+    private final TableLayout table;
+    private final int indexNumber;
+    private final List<RangeTemplate> templates;
+    private final RowFilter filter;
+    private final Direction direction;
+    private final boolean covering;
+    private final boolean uniqueLookup;
+    private final boolean uniqueKeyLookup;
+
+    /** This path and the others that an execution probes before it chooses one, or empty. Set during planning. */
+    private List<AccessPath> candidates = List.of();
+
+    private int maxProbeEntryCount;
+
+    AccessPath(
+            TableLayout table, int indexNumber, List<RangeTemplate> templates, RowFilter filter, Direction direction) {
+        this.table = table;
+        this.indexNumber = indexNumber;
+        this.templates = templates;
+        this.filter = filter;
+        boolean[] columns = filter.outputColumns();
+        List<Integer> keyPositions = listKeyPositions(table, indexNumber);
+        covering = indexNumber != TableLayout.PRIMARY
+                && columns != null
+                && IntStream.range(0, columns.length)
+                        .allMatch(position -> !columns[position]
+                                || (keyPositions.contains(position)
+                                        && KeyCodec.isDecodable(
+                                                table.getColumn(position).type())));
+        uniqueLookup = templates.stream().allMatch(RangeTemplate::unique);
+        uniqueKeyLookup = uniqueLookup
+                && templates.stream()
+                        .allMatch(template ->
+                                template.equalities().size() == table.getColumnPositions(indexNumber).length);
+        this.direction = uniqueLookup && hasSinglePrefix() ? Direction.ASCENDING : direction;
+    }
+
+    /** Returns the column position of each part of a stored key. */
+    static List<Integer> listKeyPositions(TableLayout table, int indexNumber) {
+        return IntStream.of(indexNumber, TableLayout.PRIMARY)
+                .distinct()
+                .flatMap(number -> Arrays.stream(table.getColumnPositions(number)))
+                .boxed()
+                .toList();
+    }
+
+    public TableLayout getTable() {
+        return table;
+    }
+
+    /** Returns whether rows come in the requested order. */
+    public boolean isOrdered() {
+        return direction != Direction.UNORDERED;
+    }
+
+    public boolean isDescending() {
+        return direction == Direction.DESCENDING;
+    }
+
+    /** Returns whether the index keys hold every column that the statement uses. */
+    public boolean isCovering() {
+        return covering;
+    }
+
+    public boolean isFullScan() {
+        return templates.stream().anyMatch(RangeTemplate::isUnrestricted);
+    }
+
+    public int getIndexNumber() {
+        return indexNumber;
+    }
+
+    /** Returns the join type as MySQL's EXPLAIN names it. */
+    public String getAccessType() {
+        if (isFullScan()) {
+            return indexNumber == TableLayout.PRIMARY ? "ALL" : "index";
+        }
+        if (hasSinglePrefix() && templates.getFirst().bounds().isEmpty()) {
+            return uniqueLookup ? "const" : "ref";
+        }
+        return "range";
+    }
+
+    boolean isUniqueLookup() {
+        return uniqueLookup;
+    }
+
+    /** Returns whether the path looks up values of exactly the columns of a unique index. */
+    boolean isUniqueKeyLookup() {
+        return uniqueKeyLookup;
+    }
+
+    boolean hasCandidates() {
+        return !candidates.isEmpty();
+    }
+
+    boolean isPrimaryLookup() {
+        return uniqueLookup && indexNumber == TableLayout.PRIMARY;
+    }
+
+    boolean hasSinglePrefix() {
+        return templates.size() == 1 && templates.getFirst().hasSinglePrefix();
+    }
+
+    List<RangeTemplate> getTemplates() {
+        return templates;
+    }
+
+    Expression getFilter() {
+        return filter.condition();
+    }
+
+    void setCandidates(List<AccessPath> otherPaths, int maxEntryCount) {
+        candidates = otherPaths.isEmpty()
+                ? List.of()
+                : Stream.concat(Stream.of(this), otherPaths.stream()).toList();
+        maxProbeEntryCount = maxEntryCount;
+    }
+
+    AccessPath selectCandidate(ReadView view, EvaluationContext context) {
+        return candidates.isEmpty() ? this : IndexProbe.findSmallest(candidates, maxProbeEntryCount, view, context);
+    }
+
+    Cursor openCursor(ReadView view, KeyRange range) {
+        return view.openCursor(table.getIndex(indexNumber).keyspaceId(), range.start(), range.end(), isDescending());
+    }
+
+    @Nullable
+    Object @Nullable [] decodeIfMatching(byte[] image, EvaluationContext context) {
+        return filter.decodeIfMatching(table.getRowCodec(), image, context);
+    }
+
+    @Nullable
+    Object[] decodeKey(byte[] key) {
+        return table.getKeyCodec(indexNumber).decodeColumns(key, requireNonNull(filter.outputColumns()));
+    }
+
+    /** Returns disjoint ranges in the order of the scan. */
+    List<KeyRange> buildRanges(EvaluationContext context) {
+        if (filter.constantCondition() != null && filter.constantCondition().isFalse(context)) {
+            return List.of();
+        }
+        List<KeyRange> ranges = new ArrayList<>(templates.size());
+        for (RangeTemplate template : templates) {
+            template.appendRanges(context, ranges);
+        }
+        List<KeyRange> merged = KeyRange.mergeRanges(ranges);
+        return isDescending() ? merged.reversed() : merged;
+    }
+}

@@ -1,0 +1,66 @@
+package io.quorate.sql.metadata;
+
+import io.quorate.language.parse.TokenCursor;
+import io.quorate.language.syntax.Statement;
+import io.quorate.schema.DatabaseDefinition;
+import io.quorate.sql.api.DdlService;
+import io.quorate.sql.api.ResultColumn;
+import io.quorate.sql.api.RowSet;
+import io.quorate.sql.api.StatementContext;
+import io.quorate.store.ReadView;
+import io.quorate.store.Store;
+import java.util.List;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Answers SHOW and DESCRIBE statements, and supplies the system tables to the query planner. Thread-safe. */
+public final class MetadataService {
+    private final Store store;
+    private final DdlService ddlService;
+
+    public MetadataService(Store store, DdlService ddlService) {
+        this.store = store;
+        this.ddlService = ddlService;
+    }
+
+    /** Runs a SHOW or DESCRIBE statement without applying its WHERE clause. */
+    public RowSet executeShow(Statement.Show statement, StatementContext context) {
+        return applyExecutor(statement, context, ShowExecutor::executeStatement);
+    }
+
+    /** Returns the columns that a SHOW or DESCRIBE statement reports when it is prepared. */
+    public List<ResultColumn> describeShow(Statement.Show statement, StatementContext context) {
+        return applyExecutor(statement, context, ShowExecutor::describeColumns);
+    }
+
+    private <T> T applyExecutor(
+            Statement.Show statement, StatementContext context, BiFunction<ShowExecutor, Boolean, T> action) {
+        String sql = TokenCursor.convertToDefaultMode(statement.text(), context.getLexicalMode());
+        try (ReadView view = store.openReadView()) {
+            return action.apply(
+                    new ShowExecutor(sql, new SystemRows(store, view, context), ddlService), statement.where() != null);
+        }
+    }
+
+    public boolean isSystemDatabase(String database) {
+        return DatabaseDefinition.isSystemName(database);
+    }
+
+    /** Returns the columns of a system table, or null if it does not exist. */
+    public @Nullable List<ResultColumn> findColumns(String database, String table) {
+        return SystemTables.findTable(database + "." + table)
+                .map(SystemTables.SystemTable::columns)
+                .orElse(null);
+    }
+
+    public List<@Nullable Object[]> readRows(String database, String table, StatementContext context) {
+        SystemTables.SystemTable systemTable =
+                SystemTables.findTable(database + "." + table).orElseThrow();
+        try (ReadView view = store.openReadView()) {
+            return MetadataRow.toArrays(
+                    new SystemRows(store, view, context)
+                            .readRows(systemTable, view.getCatalog().listTables()),
+                    systemTable.listColumnNames());
+        }
+    }
+}

@@ -1,0 +1,165 @@
+package io.quorate.sql.metadata;
+
+import io.quorate.language.parse.ReservedWords;
+import io.quorate.schema.CharacterSet;
+import io.quorate.schema.Collation;
+import io.quorate.schema.DatabaseDefinition;
+import io.quorate.schema.IndexDefinition;
+import io.quorate.schema.TableDefinition;
+import io.quorate.schema.value.ValueFormat;
+import io.quorate.sql.api.StatementContext;
+import io.quorate.store.ReadView;
+import io.quorate.store.Store;
+import io.quorate.transaction.InternalDatabase;
+import java.lang.management.ManagementFactory;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/** Produces the rows of the system tables for one statement, from one view of the store. */
+record SystemRows(Store store, ReadView view, StatementContext context) {
+    /** Returns the rows of a system table; those that describe user tables are limited to {@code tables}. */
+    Stream<MetadataRow> readRows(SystemTables.SystemTable systemTable, List<TableDefinition> tables) {
+        Stream<TableRows> tableRows = tables.stream().map(TableRows::new);
+        return switch (systemTable.name()) {
+            case "information_schema.schemata" -> listDatabases().stream().map(SystemRows::describeDatabase);
+            case "information_schema.tables" ->
+                Stream.concat(
+                        SystemTables.listNames().stream().map(SystemRows::describeSystemTable),
+                        tableRows.map(this::describeTable));
+            case "information_schema.partitions" -> tableRows.map(this::describeTable);
+            case "information_schema.columns" ->
+                tableRows.flatMap(rows -> rows.describeColumns(
+                        context.getTimeZone(), context.getOptions().role()));
+            case "information_schema.statistics" -> tableRows.flatMap(rows -> rows.describeIndexColumns(_ -> true));
+            case "information_schema.key_column_usage" ->
+                tableRows.flatMap(rows -> rows.describeIndexColumns(IndexDefinition::unique));
+            case "information_schema.table_constraints" -> tableRows.flatMap(TableRows::describeConstraints);
+            case "information_schema.check_constraints" -> tableRows.flatMap(TableRows::describeChecks);
+            case "information_schema.character_sets" ->
+                Arrays.stream(CharacterSet.values()).map(SystemRows::describeCharacterSet);
+            case "information_schema.collations", "information_schema.collation_character_set_applicability" ->
+                Arrays.stream(Collation.values()).map(SystemRows::describeCollation);
+            case "information_schema.engines" -> Stream.of(describeEngine());
+            case "information_schema.keywords" ->
+                ReservedWords.listWords().stream()
+                        .map(word -> new MetadataRow().set("WORD", word).set("RESERVED", 1));
+            case "information_schema.processlist" ->
+                context.listSessions().stream().map(SystemRows::describeSession);
+            case "performance_schema.global_variables" -> describeVariables(context.listSystemVariables(true));
+            case "performance_schema.session_variables" -> describeVariables(context.listSystemVariables(false));
+            case "performance_schema.global_status", "performance_schema.session_status" ->
+                describeVariables(listStatusVariables());
+            case "performance_schema.user_variables_by_thread" -> describeVariables(context.listUserVariables());
+            // The other tables list objects that cannot exist, such as views and triggers.
+            default -> Stream.empty();
+        };
+    }
+
+    /** Returns the system and user databases, sorted by name. */
+    List<DatabaseDefinition> listDatabases() {
+        Stream<DatabaseDefinition> systemDatabases = Stream.of(
+                        DatabaseDefinition.INFORMATION_SCHEMA, DatabaseDefinition.PERFORMANCE_SCHEMA)
+                .map(name -> new DatabaseDefinition(name, Collation.UTF8MB3_GENERAL_CI));
+        return Stream.concat(systemDatabases, view.getCatalog().listDatabases().stream())
+                // A dump of all databases could not be loaded if it included this one.
+                .filter(database -> !database.name().equals(InternalDatabase.NAME))
+                .sorted(Comparator.comparing(DatabaseDefinition::name))
+                .toList();
+    }
+
+    private MetadataRow describeTable(TableRows rows) {
+        return rows.describeTable(view, store.getNextAutoIncrement(rows.table().id()));
+    }
+
+    private Map<String, Long> listStatusVariables() {
+        return new TreeMap<>(Map.of(
+                "Threads_connected",
+                (long) context.listSessions().size(),
+                "Uptime",
+                TimeUnit.MILLISECONDS.toSeconds(
+                        ManagementFactory.getRuntimeMXBean().getUptime())));
+    }
+
+    private Stream<MetadataRow> describeVariables(Map<String, ?> variables) {
+        return variables.entrySet().stream()
+                .map(variable -> new MetadataRow()
+                        .set("THREAD_ID", context.getOptions().connectionId())
+                        .set("VARIABLE_NAME", variable.getKey())
+                        .set(
+                                "VARIABLE_VALUE",
+                                ValueFormat.format(
+                                        variable.getValue(), ValueFormat.UNKNOWN_SCALE, context.getTimeZone())));
+    }
+
+    private static MetadataRow describeDatabase(DatabaseDefinition database) {
+        return new MetadataRow()
+                .set("CATALOG_NAME", TableRows.CATALOG)
+                .set("SCHEMA_NAME", database.name())
+                .set(
+                        "DEFAULT_CHARACTER_SET_NAME",
+                        database.collation().getCharacterSet().getSqlName())
+                .set("DEFAULT_COLLATION_NAME", database.collation().getSqlName())
+                .set("DEFAULT_ENCRYPTION", "NO");
+    }
+
+    private static MetadataRow describeSystemTable(String qualifiedName) {
+        String[] parts = qualifiedName.split("\\.", 2);
+        return new MetadataRow()
+                .set("TABLE_CATALOG", TableRows.CATALOG)
+                .set("TABLE_SCHEMA", parts[0])
+                .set(
+                        "TABLE_NAME",
+                        parts[0].equals(DatabaseDefinition.INFORMATION_SCHEMA)
+                                ? parts[1].toUpperCase(Locale.ROOT)
+                                : parts[1])
+                .set("TABLE_TYPE", "SYSTEM VIEW")
+                .set("TABLE_COMMENT", "");
+    }
+
+    private static MetadataRow describeCharacterSet(CharacterSet characterSet) {
+        return new MetadataRow()
+                .setAll(characterSet.getSqlName(), "CHARACTER_SET_NAME", "DESCRIPTION")
+                .set("DEFAULT_COLLATE_NAME", characterSet.getDefaultCollation().getSqlName())
+                .set("MAXLEN", characterSet.getMaxBytesPerCharacter());
+    }
+
+    private static MetadataRow describeCollation(Collation collation) {
+        return new MetadataRow()
+                .set("COLLATION_NAME", collation.getSqlName())
+                .set("CHARACTER_SET_NAME", collation.getCharacterSet().getSqlName())
+                .set("ID", collation.getId())
+                .set("IS_DEFAULT", collation.isDefault() ? "Yes" : "")
+                .set("IS_COMPILED", "Yes")
+                .set("SORTLEN", 1)
+                .set("PAD_ATTRIBUTE", collation.isPadSpace() ? "PAD SPACE" : "NO PAD");
+    }
+
+    private static MetadataRow describeEngine() {
+        return new MetadataRow()
+                .set("ENGINE", DefinitionFormatter.ENGINE)
+                .set("SUPPORT", "DEFAULT")
+                .set("COMMENT", "Alias of Quorate's replicated storage")
+                .setAll("YES", "TRANSACTIONS", "SAVEPOINTS")
+                .set("XA", "NO");
+    }
+
+    private static MetadataRow describeSession(StatementContext.SessionSummary session) {
+        boolean isIdle = session.statement() == null;
+        return new MetadataRow()
+                .set("ID", session.connectionId())
+                .set("USER", session.user())
+                .set("HOST", session.host())
+                .set("DB", session.database())
+                .set("COMMAND", isIdle ? "Sleep" : "Query")
+                .set("TIME", session.elapsedSeconds())
+                .set("STATE", isIdle ? "" : Objects.requireNonNullElse(session.lockWait(), "executing"))
+                .set("INFO", session.statement());
+    }
+}

@@ -1,0 +1,110 @@
+package io.quorate.sql.plan;
+
+import io.quorate.language.runtime.MemoryAccount;
+import io.quorate.language.syntax.Statement;
+import io.quorate.sql.access.AccessPath;
+import io.quorate.sql.access.LockingScan;
+import io.quorate.transaction.LockedRow;
+import io.quorate.transaction.RowLocker;
+import io.quorate.transaction.TableLayout;
+import io.quorate.transaction.TableWrites;
+import io.quorate.transaction.Transaction;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Selects and locks the rows of a locking query, an UPDATE or a DELETE.
+ *
+ * <p>At READ COMMITTED, nothing protects the keys that a scan has passed, so the previous holder of a row that it then
+ * locks may have written there. The scan is repeated, under the locks that it has, if that can have happened.
+ *
+ * @param ordering the order in which {@code limit} applies, or null for that of {@code path}
+ * @param update whether the statement is an UPDATE
+ */
+public record LockingRead(
+        AccessPath path, Statement.Locking mode, @Nullable Ordering ordering, Limit limit, boolean update)
+        implements RowSource {
+    /** Ends a statement that finds newly inserted rows to wait for in every scan. */
+    private static final int MAX_SCAN_COUNT = 8;
+
+    @Override
+    public boolean produceRows(ExecutionContext context, Predicate<@Nullable Object[]> consumer) {
+        TableWrites writes = context.openWrites(path.getTable(), mode.exclusive());
+        if (context.getTransaction().isRepeatableRead()) {
+            // Range locks protect the rows, so a query needs no memory for each of them.
+            return new LockingScan(path, writes, mode, context)
+                    .visitRows(false, false, row -> consumer.test(row.getValues()));
+        }
+        return lockRows(writes, context).stream().map(LockedRow::getValues).allMatch(consumer);
+    }
+
+    /** Returns the selected rows in order, each with its row lock. */
+    public List<LockedRow> lockRows(TableWrites writes, ExecutionContext context) {
+        long maxRowCount = limit.getEnd(context);
+        if (maxRowCount == 0) {
+            return List.of();
+        }
+        Transaction transaction = context.getTransaction();
+        LockingScan scan = new LockingScan(path, writes, mode, context);
+        MemoryAccount memory = context.getMemory();
+        long initialBytes = memory.getUsedBytes();
+        int lockPosition = transaction.getLocks().getLockPosition();
+        for (int scanCount = 1; ; scanCount++) {
+            int conflictCount = transaction.getLocks().getConflictCount();
+            List<LockedRow> rows = ordering == null
+                    ? lockFirstRows(scan, maxRowCount, context)
+                    : lockSortedRows(scan, ordering.createSorter(context, maxRowCount), writes.getLocker());
+            boolean mayBeOutdated = scan.hasMissedWrite()
+                    && mode.lockWait() != Statement.LockWait.SKIP_LOCKED
+                    && scanCount < MAX_SCAN_COUNT
+                    && (transaction.getLocks().getConflictCount() > conflictCount
+                            || (scanCount == 1 && transaction.getLocks().getLockPosition() > lockPosition));
+            if (rows != null && !mayBeOutdated) {
+                if (scanCount > 1) {
+                    transaction.getLocks().releaseOtherLocksAfter(lockPosition, rows);
+                }
+                return rows;
+            }
+            memory.addBytes(initialBytes - memory.getUsedBytes());
+        }
+    }
+
+    private List<LockedRow> lockFirstRows(LockingScan scan, long maxRowCount, ExecutionContext context) {
+        // InnoDB has semi-consistent reads under the same conditions.
+        boolean semiConsistent =
+                update && !context.getTransaction().isRepeatableRead() && path.getIndexNumber() == TableLayout.PRIMARY;
+        List<LockedRow> rows = new ArrayList<>();
+        scan.visitRows(true, semiConsistent, row -> {
+            context.getMemory().addBytes(MemoryAccount.estimateRowBytes(row.getValues()));
+            rows.add(row);
+            return rows.size() < maxRowCount;
+        });
+        return rows;
+    }
+
+    /** Under a LIMIT, locks only the rows that the sort retains, and returns null if one of those has changed. */
+    private @Nullable List<LockedRow> lockSortedRows(
+            LockingScan scan, Ordering.Sorter<LockedRow> sorter, RowLocker locker) {
+        boolean locksEveryRow = limit.count() == null;
+        scan.visitRows(locksEveryRow, false, row -> {
+            sorter.addItem(row.getValues(), row);
+            return true;
+        });
+        List<LockedRow> sorted = sorter.listItems();
+        if (locksEveryRow) {
+            return sorted;
+        }
+        List<LockedRow> unchanged = new ArrayList<>();
+        for (LockedRow row : sorted) {
+            LockedRow locked = locker.lockRow(
+                    path.getTable().getKeyCodec(TableLayout.PRIMARY).encodeKey(row.getValues()), mode);
+            if (locked != null && Arrays.equals(locked.getImage(), row.getImage())) {
+                unchanged.add(locked);
+            }
+        }
+        return unchanged.size() == sorted.size() ? unchanged : null;
+    }
+}

@@ -1,0 +1,229 @@
+package io.quorate.sql.plan;
+
+import io.quorate.base.ErrorCode;
+import io.quorate.base.SqlException;
+import io.quorate.language.expression.Expression;
+import io.quorate.language.function.ExpressionBinder;
+import io.quorate.language.syntax.Node;
+import io.quorate.schema.Column;
+import io.quorate.schema.DatabaseDefinition;
+import io.quorate.schema.IndexDefinition;
+import io.quorate.schema.RowIdColumn;
+import io.quorate.schema.TableDefinition;
+import io.quorate.sql.api.ResultColumn;
+import io.quorate.transaction.TableLayout;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The columns that the expressions of one query or write can name, by their position in its rows. */
+public final class Scope {
+    /**
+     * A column of a table in the scope.
+     *
+     * @param needsQualifier whether only a name with the table alias refers to it
+     */
+    public record Entry(@Nullable String database, String tableAlias, ResultColumn column, boolean needsQualifier) {
+        boolean matchesName(Node.ColumnName name) {
+            return column.name().equalsIgnoreCase(name.name())
+                    && !column.name().equals(RowIdColumn.NAME)
+                    && ((name.table() == null || name.table().isEmpty())
+                            ? !needsQualifier
+                            : matchesQualifier(name.table(), tableAlias))
+                    && (name.database() == null || matchesQualifier(name.database(), database));
+        }
+
+        private boolean matchesQualifier(String qualifier, @Nullable String expected) {
+            return DatabaseDefinition.INFORMATION_SCHEMA.equalsIgnoreCase(database)
+                    ? qualifier.equalsIgnoreCase(expected)
+                    : qualifier.equals(expected);
+        }
+    }
+
+    private final PlanningContext planning;
+    private final List<Entry> entries;
+    private final @Nullable Scope parent;
+    private final boolean[] usedColumns;
+    private int correlatedReferenceCount;
+    private int subqueryAggregateCount;
+
+    public Scope(PlanningContext planning, List<Entry> entries, @Nullable Scope parent) {
+        this.planning = planning;
+        this.entries = entries;
+        this.parent = parent;
+        this.usedColumns = new boolean[entries.size()];
+    }
+
+    public static Scope ofTable(PlanningContext planning, TableLayout table, String alias) {
+        return new Scope(planning, listEntries(table.getDefinition(), alias), null);
+    }
+
+    public static List<Entry> listEntries(@Nullable String database, String alias, List<ResultColumn> columns) {
+        return columns.stream()
+                .map(column -> new Entry(database, alias, column, false))
+                .toList();
+    }
+
+    public static List<Entry> listEntries(TableDefinition table, String alias) {
+        return listEntries(
+                table.database(),
+                alias,
+                table.columns().stream()
+                        .map(column -> describeColumn(table, alias, column))
+                        .toList());
+    }
+
+    private static ResultColumn describeColumn(TableDefinition table, String alias, Column column) {
+        List<IndexDefinition> leadingIn = table.secondaryIndexes().stream()
+                .filter(index -> index.columnIds().getFirst() == column.id())
+                .toList();
+        Predicate<IndexDefinition> isUnique =
+                index -> index.unique() && index.columnIds().size() == 1;
+        return new ResultColumn(
+                column.name(),
+                column.type(),
+                column.nullable(),
+                new ResultColumn.Origin(
+                        table.database(),
+                        alias,
+                        table.name(),
+                        column.name(),
+                        table.primaryKey().columnIds().contains(column.id()),
+                        leadingIn.stream().anyMatch(isUnique),
+                        !leadingIn.stream().allMatch(isUnique),
+                        column.isAutoIncrement()));
+    }
+
+    /** Returns a binder for a clause without aggregates; {@code clause} names it in errors. */
+    public ExpressionBinder createBinder(String clause) {
+        return createBinder((node, binder) -> resolveNode(node, binder, clause));
+    }
+
+    public ExpressionBinder createBinder(ExpressionBinder.Resolver resolver) {
+        return new ExpressionBinder(planning.binding(), planning.assignedVariables(), resolver);
+    }
+
+    public Expression resolveNode(Node node, ExpressionBinder binder, String clause) {
+        return switch (node) {
+            case Node.ColumnName name -> resolveColumn(name, clause);
+            case Node.Aggregate _ ->
+                throw new SqlException(ErrorCode.INVALID_GROUP_FUNCTION_USE, "Invalid use of group function");
+            case Node.Call call -> throw SqlException.unsupported("function " + call.name() + " outside an assignment");
+            default -> Subqueries.bindSubquery(node, this, binder);
+        };
+    }
+
+    /** Returns the position of a column of this scope, or throws error 1054. */
+    public int getPosition(Node.ColumnName name, String clause) {
+        int position = findPosition(name);
+        if (position < 0) {
+            throw createUnknownColumnError(name, clause);
+        }
+        return position;
+    }
+
+    public ResultColumn getColumn(int position) {
+        return entries.get(position).column();
+    }
+
+    public Expression bindColumn(int position) {
+        usedColumns[position] = true;
+        ResultColumn column = entries.get(position).column();
+        return Expression.ofColumn(column.type(), column.nullable(), position);
+    }
+
+    static SqlException createUnknownColumnError(Node.ColumnName name, String clause) {
+        return name.name().equalsIgnoreCase("_rowid")
+                ? SqlException.unsupported("_rowid; name the key column")
+                : createUnknownColumnError(name.getQualifiedName(), clause);
+    }
+
+    static SqlException createUnknownColumnError(String name, String clause) {
+        return new SqlException(ErrorCode.UNKNOWN_COLUMN, "Unknown column '" + name + "' in '" + clause + "'");
+    }
+
+    /** Returns the position of the column that {@code node} names, or -1. */
+    public int findPosition(Node node) {
+        planning.binding().recordComparisons(entries.size());
+        int found = -1;
+        for (int position = 0; position < entries.size(); position++) {
+            if (node instanceof Node.ColumnName name && entries.get(position).matchesName(name)) {
+                if (found >= 0) {
+                    throw new SqlException(
+                            ErrorCode.AMBIGUOUS_COLUMN, "Column '" + name.getQualifiedName() + "' is ambiguous");
+                }
+                found = position;
+            }
+        }
+        return found;
+    }
+
+    /** Returns whether two nodes differ at most in how they spell the same columns. */
+    boolean areEquivalent(Node first, Node second) {
+        planning.binding().recordComparisons(1);
+        if (first instanceof Node.ColumnName && second instanceof Node.ColumnName && findPosition(first) >= 0) {
+            return findPosition(first) == findPosition(second);
+        }
+        boolean sameOperation = switch (first) {
+            case Node.Call call ->
+                second instanceof Node.Call other && call.name().equals(other.name());
+            case Node.Cast cast ->
+                second instanceof Node.Cast other && cast.type().equals(other.type());
+            default -> first.equals(second);
+        };
+        List<Node> children = first.getChildren();
+        return sameOperation
+                && children.size() == second.getChildren().size()
+                && IntStream.range(0, children.size())
+                        .allMatch(index -> areEquivalent(
+                                children.get(index), second.getChildren().get(index)));
+    }
+
+    PlanningContext getPlanning() {
+        return planning;
+    }
+
+    List<Entry> getEntries() {
+        return entries;
+    }
+
+    /** Returns, by position, whether each column has been bound so far. */
+    boolean[] getUsedColumns() {
+        return usedColumns;
+    }
+
+    /** Returns the number of references from subqueries to this scope or an enclosing one. */
+    int getCorrelatedReferenceCount() {
+        return correlatedReferenceCount;
+    }
+
+    /** Records an aggregate of this scope that reads only columns of enclosing ones. */
+    void recordOuterAggregate() {
+        for (Scope outer = parent; outer != null; outer = outer.parent) {
+            outer.subqueryAggregateCount++;
+        }
+    }
+
+    /** Returns the number of calls of {@link #recordOuterAggregate} in subqueries of this scope. */
+    int getSubqueryAggregateCount() {
+        return subqueryAggregateCount;
+    }
+
+    private Expression resolveColumn(Node.ColumnName name, String clause) {
+        return parent == null || findPosition(name) >= 0
+                ? bindColumn(getPosition(name, clause))
+                : parent.resolveForSubquery(name, clause, 1);
+    }
+
+    private Expression resolveForSubquery(Node.ColumnName name, String clause, int distance) {
+        correlatedReferenceCount++;
+        if (parent != null && findPosition(name) < 0) {
+            return parent.resolveForSubquery(name, clause, distance + 1);
+        }
+        int position = getPosition(name, clause);
+        return bindColumn(position)
+                .withEvaluator((_, context) ->
+                        ((ExecutionContext) context).getOuterRows().reversed().get(distance - 1)[position]);
+    }
+}

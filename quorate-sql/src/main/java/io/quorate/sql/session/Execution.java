@@ -1,0 +1,548 @@
+package io.quorate.sql.session;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
+
+import io.quorate.base.ErrorCode;
+import io.quorate.base.SqlException;
+import io.quorate.commit.CommitService;
+import io.quorate.commit.CommitTag;
+import io.quorate.language.expression.Binding;
+import io.quorate.language.expression.Evaluator;
+import io.quorate.language.expression.Expression;
+import io.quorate.language.expression.SessionAccess;
+import io.quorate.language.function.ExpressionBinder;
+import io.quorate.language.parse.LexicalMode;
+import io.quorate.language.runtime.ExecutionControl;
+import io.quorate.language.runtime.MemoryAccount;
+import io.quorate.language.runtime.SessionOptions;
+import io.quorate.language.runtime.SqlMode;
+import io.quorate.language.runtime.StatementMemory;
+import io.quorate.language.syntax.Statement;
+import io.quorate.schema.TableDefinition;
+import io.quorate.sql.api.PreparedStatement;
+import io.quorate.sql.api.ResultColumn;
+import io.quorate.sql.api.SchemaLock;
+import io.quorate.sql.api.StatementContext;
+import io.quorate.sql.api.UpdateResult;
+import io.quorate.sql.plan.ExecutionContext;
+import io.quorate.sql.plan.Plan;
+import io.quorate.sql.plan.PlanningContext;
+import io.quorate.sql.plan.Scope;
+import io.quorate.store.ImportTargets;
+import io.quorate.store.ReadView;
+import io.quorate.store.Store;
+import io.quorate.store.catalog.Catalog;
+import io.quorate.store.payload.SessionResult;
+import io.quorate.transaction.AutoIncrementSequence;
+import io.quorate.transaction.InternalDatabase;
+import io.quorate.transaction.LockRequester;
+import io.quorate.transaction.TableAccess;
+import io.quorate.transaction.TableLayout;
+import io.quorate.transaction.TableWrites;
+import io.quorate.transaction.Transaction;
+import io.quorate.transaction.WriteGate;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One attempt to run a statement: its arguments, warnings and memory, and its view of the session. */
+final class Execution implements ExecutionContext, StatementContext {
+    private static final int EVALUATIONS_PER_WORK_UNIT = 32;
+
+    final SqlSession session;
+    final StatementRunner runner;
+    final ExecutionControl control;
+    final Invocation invocation;
+    final Diagnostics diagnostics = new Diagnostics();
+    final SessionEffects effects;
+    private final StatementMemory memory;
+    private final @Nullable CommitTag commitTag;
+    private @Nullable Instant startTime;
+
+    private @Nullable Caches caches;
+    private @Nullable SessionSchemaLock schemaLock;
+    private boolean strict;
+    private boolean throwsWarnings;
+    private int evaluationCount;
+
+    /** The state that point reads and writes never need. */
+    private record Caches(
+            IdentityHashMap<Evaluator, @Nullable Object> constants,
+            Map<List<String>, List<@Nullable Object[]>> systemTables,
+            List<@Nullable Object[]> outerRows) {}
+
+    Execution(SqlSession session, StatementRunner runner, Invocation invocation, @Nullable CommitTag commitTag) {
+        this.session = session;
+        this.runner = runner;
+        this.control = runner.control;
+        this.memory = runner.memory;
+        this.invocation = invocation;
+        this.commitTag = commitTag;
+        this.effects = new SessionEffects(
+                session,
+                control,
+                invocation.source() == null ? null : invocation.source().collation());
+    }
+
+    Statement getStatement() {
+        return invocation.statement().getParsed().statement();
+    }
+
+    Plan getPlan(Statement.DataStatement statement) {
+        return resolveNames(() -> invocation.statement().getPlan(statement, session.services.store.getCatalog(), this));
+    }
+
+    /** Runs {@code resolution}, and reports a missing table or database only if this node may serve reads. */
+    <T> T resolveNames(Supplier<T> resolution) {
+        try {
+            return resolution.get();
+        } catch (SqlException e) {
+            if (e.getCode() == ErrorCode.NO_SUCH_TABLE || e.getCode() == ErrorCode.UNKNOWN_DATABASE) {
+                checkReplicaReadable();
+            }
+            throw e;
+        }
+    }
+
+    PlanningContext createPlanningContext(Catalog catalog) {
+        return new PlanningContext(
+                catalog,
+                session.services.metadata,
+                getDatabase(),
+                hasSqlMode(SqlMode.ONLY_FULL_GROUP_BY),
+                new Binding(this, false),
+                invocation.statement().getParsed().assignedVariables());
+    }
+
+    /** Returns a binder for expressions outside a plan, which are evaluated on rows of {@code columns}. */
+    ExpressionBinder createBinder(List<ResultColumn> columns) {
+        return new Scope(
+                        createPlanningContext(session.services.store.getCatalog()),
+                        Scope.listEntries(null, "", columns),
+                        null)
+                .createBinder("field list");
+    }
+
+    /** Makes invalid data an error if the session is in strict mode. */
+    void enforceStrictMode() {
+        if (!strict && isStrictMode() && getWarningCount() > 0) {
+            // A constant that planning has computed with a warning must fail when the write uses it.
+            getConstantCache().clear();
+        }
+        strict = isStrictMode();
+    }
+
+    @Nullable
+    SessionResult createSessionResult(UpdateResult result) {
+        return createSessionResult(result, null);
+    }
+
+    @Override
+    public @Nullable SessionResult createSessionResult(UpdateResult result, @Nullable String droppedDatabase) {
+        boolean clearsDatabase = droppedDatabase != null && droppedDatabase.equals(session.getDatabase());
+        long lastInsertId = effects.getLastInsertId();
+        return commitTag == null
+                ? null
+                : new SessionResult(
+                        commitTag.sessionId(),
+                        commitTag.sequence(),
+                        result.affectedRows(),
+                        result.insertId(),
+                        lastInsertId == session.getLastInsertId() ? null : lastInsertId,
+                        new ResponseDetails(result.info(), diagnostics, clearsDatabase).encode());
+    }
+
+    /** Commits the open transaction before this statement, under the sequence number that precedes its own. */
+    void commitImplicitly() {
+        boolean mayHaveWrites = session.transactions.holdsRowLocks();
+        if (mayHaveWrites) {
+            control.requireWorker();
+        }
+        awaitCommit(session.transactions.commit(
+                commitTag == null ? null : new SessionResult(commitTag.sessionId(), commitTag.sequence() - 1, 0, 0),
+                createLockRequester()));
+        session.committedImplicitly |= mayHaveWrites;
+    }
+
+    LockRequester createLockRequester() {
+        SessionSettings settings = session.state.getSettings();
+        return new LockRequester(
+                session.transactions.lockOwner, control, settings.getLockWaitTimeout(), settings.getTableLockTimeout());
+    }
+
+    /** A replica discards its tables only while it refuses reads, so a check after a read of the catalog confirms it. */
+    void checkReplicaReadable() {
+        CommitService commitService = session.services.commitService;
+        if (commitService.getWritableEpoch() == CommitService.NO_EPOCH) {
+            commitService.checkReadable();
+        }
+    }
+
+    private Caches getCaches() {
+        if (caches == null) {
+            caches = new Caches(new IdentityHashMap<>(4), new HashMap<>(), new ArrayList<>());
+        }
+        return caches;
+    }
+
+    @Override
+    public @Nullable Object getParameter(int index) {
+        return invocation.parameters()[index];
+    }
+
+    @Override
+    public boolean isPreparedStatement() {
+        return invocation.source() != null;
+    }
+
+    @Override
+    public List<@Nullable Object[]> getAdditionalRows() {
+        return invocation.additionalRows();
+    }
+
+    @Override
+    public ZoneId getTimeZone() {
+        return session.getTimeZone();
+    }
+
+    @Override
+    public Instant getStartTime() {
+        if (startTime == null) {
+            startTime = Instant.now().truncatedTo(ChronoUnit.MICROS);
+        }
+        return startTime;
+    }
+
+    @Override
+    public boolean evaluateWithoutWarnings(Expression condition) {
+        throwsWarnings = true;
+        try {
+            return ExecutionContext.super.evaluateWithoutWarnings(condition);
+        } finally {
+            throwsWarnings = false;
+        }
+    }
+
+    @Override
+    public void addWarning(SqlException condition) {
+        if (throwsWarnings) {
+            throw condition;
+        }
+        diagnostics.addCondition(Diagnostics.Level.WARNING, condition);
+    }
+
+    @Override
+    public void addNote(SqlException condition) {
+        if (session.state.getSettings().isEnabled("sql_notes")) {
+            diagnostics.addCondition(Diagnostics.Level.NOTE, condition);
+        }
+    }
+
+    @Override
+    public void reportInvalidData(SqlException condition) {
+        if (condition.getCode() == ErrorCode.DIVISION_BY_ZERO && !hasSqlMode(SqlMode.ERROR_FOR_DIVISION_BY_ZERO)) {
+            return;
+        }
+        if (strict) {
+            throw condition;
+        }
+        addWarning(condition);
+    }
+
+    @Override
+    public int getWarningCount() {
+        return diagnostics.getCount();
+    }
+
+    @Override
+    public Map<Evaluator, @Nullable Object> getConstantCache() {
+        return getCaches().constants();
+    }
+
+    @Override
+    public List<@Nullable Object[]> getOuterRows() {
+        return getCaches().outerRows();
+    }
+
+    @Override
+    public List<@Nullable Object[]> readSystemTable(String database, String table) {
+        control.requireWorker();
+        runner.confirmQuery();
+        List<@Nullable Object[]> rows = getCaches()
+                .systemTables()
+                .computeIfAbsent(
+                        List.of(database, table), _ -> session.services.metadata.readRows(database, table, this));
+        checkReplicaReadable();
+        recordWork(rows.size());
+        if (DictionaryReads.isDictionaryView(database, table)) {
+            session.transactions.recordTableUse();
+        }
+        return rows;
+    }
+
+    @Override
+    public void recordWork(int units) {
+        control.recordWork(units);
+    }
+
+    @Override
+    public SessionAccess getSessionAccess() {
+        return effects;
+    }
+
+    @Override
+    public Transaction getTransaction() {
+        return session.transactions.getOrBeginTransaction();
+    }
+
+    @Override
+    public TableWrites openWrites(TableLayout table, boolean exclusive) {
+        InternalDatabase.checkWriteAccess(table.getDefinition().database(), session.options);
+        session.services
+                .store
+                .getImportTargets()
+                .checkWriteAccess(table.getDefinition().database());
+        if (holdsImportSnapshot(table)) {
+            throw new SqlException(
+                    ErrorCode.DATABASE_ACCESS_DENIED,
+                    "Access denied to database '%s': this transaction reads a snapshot of its import, and can lock no row until UNLOCK TABLES"
+                            .formatted(table.getDefinition().database()));
+        }
+        long epoch = requireWritableEpoch();
+        if (session.services.commitService.getUnrestrictedEpoch() != epoch) {
+            throw session.services.commitService.createWriteRefusal();
+        }
+        return getTransaction().openWrites(table, exclusive, epoch, createLockRequester());
+    }
+
+    @Override
+    public boolean replacesSharedLocksWithSnapshot(TableLayout table) {
+        // A transaction can outlast the global read lock, and then relies on its row locks.
+        return (session.transactions.locks.holdsTableLocks() || !session.isInTransaction())
+                && holdsImportSnapshot(table);
+    }
+
+    private boolean holdsImportSnapshot(TableLayout table) {
+        return session.transactions.holdsSessionLocks() && findImportSnapshot(table.getDefinition()) != null;
+    }
+
+    @Override
+    public ReadView awaitSnapshot(TableLayout table) {
+        Transaction importSnapshot = findImportSnapshot(table.getDefinition());
+        if (importSnapshot != null && !session.transactions.hasSnapshot()) {
+            // A locking read has no confirmation yet, and later reads use the snapshot that it opens.
+            runner.confirmQuery();
+        }
+        if (importSnapshot != null || session.transactions.hasSnapshot()) {
+            awaitAccess(table.getDefinition().id(), TableAccess.PLAIN_READ);
+        } else {
+            openConsistentSnapshot(table.getDefinition());
+        }
+        ReadView snapshot = getTransaction().getSnapshot(table);
+        if (importSnapshot != null) {
+            // The transaction's own snapshot is now open too, which retains importSnapshot until the transaction ends.
+            snapshot = importSnapshot.getSnapshot(table);
+        }
+        ImportedRows.checkSnapshot(session.services.store, table.getDefinition().database(), snapshot);
+        ShownTables shownTables = findShownTables();
+        if (shownTables != null) {
+            shownTables.checkColumns(table.getDefinition());
+        }
+        return snapshot;
+    }
+
+    /** Returns the one of the {@link ImportSnapshots} from which the session must read {@code table}, or null. */
+    private @Nullable Transaction findImportSnapshot(TableDefinition table) {
+        SessionLocks locks = session.transactions.locks;
+        if (locks.getSnapshot() != null || (locks.holdsTableLocks() && !locks.holdsOnlyReadLock(table.id()))) {
+            return null;
+        }
+        if (locks.holdsLocks()) {
+            session.transactions.importSnapshots.awaitSnapshot(table.database(), createLockRequester());
+        }
+        return session.transactions.importSnapshots.findSnapshot(table.database());
+    }
+
+    /** A WRITE lock or an imported transaction can begin between the waits and the snapshot, which is then discarded. */
+    private void openConsistentSnapshot(TableDefinition table) {
+        Store store = session.services.store;
+        ImportTargets imports = store.getImportTargets();
+        WriteGate gate = session.services.getTransactions().getGate();
+        while (true) {
+            long writeLockCount = gate.getWriteLockCount();
+            if (imports.mayHavePartialTransaction(store.getAppliedIndex())) {
+                ImportedRows.awaitWholeTransactions(store, table.database(), createLockRequester());
+            }
+            awaitAccess(table.id(), TableAccess.PLAIN_READ);
+            ReadView snapshot = getTransaction().openSnapshot();
+            if (gate.getWriteLockCount() == writeLockCount
+                    && !imports.hasPartialTransaction(table.database(), snapshot)) {
+                return;
+            }
+            getTransaction().closeSnapshot();
+        }
+    }
+
+    @Override
+    public void recordShownTable(TableDefinition table) {
+        if (session.transactions.hasSnapshot()) {
+            session.transactions.shownTables =
+                    requireNonNullElseGet(findShownTables(), () -> new ShownTables(getTransaction()));
+            session.transactions.shownTables.addTable(table);
+        }
+    }
+
+    private @Nullable ShownTables findShownTables() {
+        if (session.transactions.shownTables != null && !session.transactions.shownTables.belongsTo(getTransaction())) {
+            session.transactions.shownTables = null;
+        }
+        return session.transactions.shownTables;
+    }
+
+    @Override
+    public SchemaLock getSchemaLock() {
+        return requireNonNull(schemaLock);
+    }
+
+    SessionSchemaLock lockSchema() {
+        schemaLock = new SessionSchemaLock(this);
+        return schemaLock;
+    }
+
+    void awaitAccess(long tableId, TableAccess access) {
+        WriteGate gate = session.services.getTransactions().getGate();
+        if (gate.hasHolds()) {
+            gate.awaitAccess(tableId, access, createLockRequester());
+        }
+    }
+
+    @Override
+    public long getAutoIncrementStep() {
+        return getAutoIncrementSequence().increment();
+    }
+
+    @Override
+    public AutoIncrementSequence getAutoIncrementSequence() {
+        return session.state.getSettings().getAutoIncrementSequence();
+    }
+
+    @Override
+    public MemoryAccount getMemory() {
+        return memory.getRowAccount(
+                getStatement() instanceof Statement.Select
+                        ? ErrorCode.OUT_OF_SORT_MEMORY
+                        : ErrorCode.TRANSACTION_TOO_LARGE);
+    }
+
+    @Override
+    public StatementMemory getStatementMemory() {
+        return memory;
+    }
+
+    @Override
+    public void recordEvaluations(int count) {
+        evaluationCount += count;
+        if (evaluationCount >= EVALUATIONS_PER_WORK_UNIT) {
+            control.recordWork(evaluationCount / EVALUATIONS_PER_WORK_UNIT - 1);
+            evaluationCount %= EVALUATIONS_PER_WORK_UNIT;
+            // A worker yields its slot only after a small unit of work.
+            control.recordWork(1);
+        }
+    }
+
+    @Override
+    public boolean hasSqlMode(SqlMode mode) {
+        return session.state.getSettings().hasSqlMode(mode);
+    }
+
+    @Override
+    public long getAssignedInsertId() {
+        return effects.getAssignedInsertId();
+    }
+
+    @Override
+    public void setGeneratedInsertId(long value) {
+        effects.setLastInsertId(value);
+    }
+
+    @Override
+    public SessionOptions getOptions() {
+        return session.options;
+    }
+
+    @Override
+    public @Nullable String getDatabase() {
+        PreparedStatement.Source source = invocation.source();
+        return source == null ? session.getDatabase() : source.database();
+    }
+
+    @Override
+    public @Nullable CommitTag getCommitTag() {
+        return commitTag;
+    }
+
+    @Override
+    public long requireWritableEpoch() {
+        return session.requireWritableEpoch();
+    }
+
+    @Override
+    public <T extends @Nullable Object> T awaitResult(CompletableFuture<T> future) {
+        return control.awaitResult(future);
+    }
+
+    @Override
+    public void countOmittedConditions(long count) {
+        diagnostics.countOmittedConditions(count);
+    }
+
+    @Override
+    public boolean isKilled() {
+        return control.isKilled();
+    }
+
+    @Override
+    public void awaitCommit(CompletableFuture<@Nullable Void> commit) {
+        control.awaitUninterruptibly(commit);
+    }
+
+    @Override
+    public LexicalMode getLexicalMode() {
+        return invocation.statement().getText().mode();
+    }
+
+    @Override
+    public SortedMap<String, String> listSystemVariables(boolean global) {
+        SortedMap<String, String> variables = new TreeMap<>();
+        SystemVariables.listNames()
+                .forEach(name -> variables.put(
+                        name, SystemVariables.formatValue(name, effects.getSystemVariable(name, global))));
+        return variables;
+    }
+
+    @Override
+    public Map<String, Object> listUserVariables() {
+        return session.state.listUserVariables();
+    }
+
+    @Override
+    public List<SessionSummary> listSessions() {
+        return session.services.sessions.values().stream()
+                .filter(session::mayControl)
+                .map(SqlSession::createSummary)
+                .sorted(Comparator.comparingLong(SessionSummary::connectionId))
+                .toList();
+    }
+}

@@ -1,0 +1,155 @@
+package io.quorate.sql.session;
+
+import io.quorate.base.ErrorCode;
+import io.quorate.base.SqlException;
+import io.quorate.commit.CommitService;
+import io.quorate.language.runtime.Suspension;
+import io.quorate.store.Store;
+import io.quorate.transaction.HoldKind;
+import io.quorate.transaction.LockOwner;
+import io.quorate.transaction.LockRequester;
+import io.quorate.transaction.TableHold;
+import io.quorate.transaction.Transaction;
+import io.quorate.transaction.TransactionManager;
+import io.quorate.transaction.WriteGate;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** What one session holds by LOCK TABLES and FLUSH TABLES WITH READ LOCK. */
+final class SessionLocks {
+    private final TransactionManager manager;
+    private final Store store;
+    private final List<TableHold> tableHolds = new ArrayList<>();
+    private List<TableLock> tableLocks = List.of();
+    private @Nullable TableHold globalHold;
+
+    /** What the session reads under LOCK TABLES ... READ LOCAL on a replica. */
+    private @Nullable Transaction snapshot;
+
+    /** The epoch in which the holds were taken, or NO_EPOCH if there are none. */
+    private volatile long epoch = CommitService.NO_EPOCH;
+
+    SessionLocks(TransactionManager manager, Store store) {
+        this.store = store;
+        this.manager = manager;
+    }
+
+    boolean holdsTableLocks() {
+        return !tableLocks.isEmpty();
+    }
+
+    boolean holdsLocks() {
+        return holdsTableLocks() || globalHold != null;
+    }
+
+    /** Returns whether LOCK TABLES has locked the table {@code tableId}, and only for reading. */
+    boolean holdsOnlyReadLock(long tableId) {
+        var catalog = store.getCatalog();
+        List<TableLock> matching = tableLocks.stream()
+                .filter(lock -> lock.findTableId(catalog) == tableId)
+                .toList();
+        return !matching.isEmpty() && matching.stream().noneMatch(TableLock::isExclusive);
+    }
+
+    /** Returns whether another primary may have accepted the writes that the locks were to exclude. Thread-safe. */
+    boolean hasLostLocks(CommitService commitService) {
+        long lockEpoch = epoch;
+        return lockEpoch != CommitService.NO_EPOCH && lockEpoch != commitService.getWritableEpoch();
+    }
+
+    @Nullable
+    Transaction getSnapshot() {
+        return snapshot;
+    }
+
+    /** Under LOCK TABLES, throws unless a lock that {@code matcher} accepts has a sufficient mode. */
+    void checkTableLock(String name, Predicate<TableLock> matcher, boolean exclusive) {
+        if (!holdsTableLocks()) {
+            return;
+        }
+        if (tableLocks.stream().noneMatch(matcher)) {
+            throw new SqlException(ErrorCode.TABLE_NOT_LOCKED, "Table '" + name + "' was not locked with LOCK TABLES");
+        }
+        if (exclusive && tableLocks.stream().filter(matcher).noneMatch(TableLock::isExclusive)) {
+            throw new SqlException(
+                    ErrorCode.TABLE_NOT_LOCKED_FOR_WRITE,
+                    "Table '" + name + "' was locked with a READ lock and can't be updated");
+        }
+    }
+
+    void checkNoGlobalLock() {
+        if (globalHold != null) {
+            throw new SqlException(
+                    ErrorCode.CONFLICTING_READ_LOCK,
+                    "Can't execute the query because you have a conflicting read lock");
+        }
+    }
+
+    /** Makes the session read one snapshot until {@link #unlockTables}, without blocking any writer. */
+    void lockSnapshot(List<TableLock> locks, LockOwner owner) {
+        tableLocks = locks;
+        snapshot = new Transaction(manager, owner, true, true);
+        snapshot.openSnapshot();
+    }
+
+    /** Locking in the order of the table ids avoids deadlocks between two such statements. */
+    void lockTables(List<TableLock> locks, long writableEpoch, LockRequester requester) {
+        var catalog = store.getCatalog();
+        try {
+            locks.stream()
+                    .sorted(Comparator.comparingLong(lock -> lock.findTableId(catalog)))
+                    .forEach(lock -> {
+                        HoldKind kind = lock.isExclusive() ? HoldKind.TABLE_WRITE_LOCK : HoldKind.TABLE_READ_LOCK;
+                        tableHolds.add(manager.getGate()
+                                .lockTable(() -> lock.findTableId(store.getCatalog()), kind, requester));
+                    });
+            if (!locks.stream().allMatch(lock -> lock.hasSameTable(store.getCatalog()))) {
+                throw Suspension.planAgain();
+            }
+        } catch (RuntimeException e) {
+            unlockTables();
+            throw e;
+        }
+        tableLocks = locks;
+        if (globalHold == null) {
+            epoch = writableEpoch;
+        }
+    }
+
+    void lockAllTables(long writableEpoch, LockRequester requester) {
+        if (holdsTableLocks()) {
+            throw new SqlException(
+                    ErrorCode.TABLES_ARE_LOCKED,
+                    "Can't execute the given command because you have active locked tables or an active transaction");
+        }
+        if (globalHold == null) {
+            globalHold = manager.getGate().lockTable(() -> WriteGate.ALL_TABLES, HoldKind.GLOBAL_READ_LOCK, requester);
+            epoch = writableEpoch;
+        }
+    }
+
+    /** Ends LOCK TABLES, and keeps the global read lock. */
+    void unlockTables() {
+        if (globalHold == null) {
+            epoch = CommitService.NO_EPOCH;
+        }
+        tableHolds.forEach(TableHold::close);
+        tableHolds.clear();
+        tableLocks = List.of();
+        if (snapshot != null) {
+            snapshot.rollback();
+            snapshot = null;
+        }
+    }
+
+    void unlockAll() {
+        if (globalHold != null) {
+            globalHold.close();
+            globalHold = null;
+        }
+        unlockTables();
+    }
+}

@@ -1,0 +1,36 @@
+package io.quorate.sql.write;
+
+import io.quorate.language.syntax.Statement;
+import io.quorate.sql.api.UpdateResult;
+import io.quorate.sql.plan.ExecutionContext;
+import io.quorate.sql.plan.PlanningContext;
+import io.quorate.sql.plan.Scope;
+import io.quorate.transaction.LockedRow;
+import io.quorate.transaction.TableLayout;
+import io.quorate.transaction.TableWrites;
+import java.util.List;
+
+/** The plan of a DELETE. */
+public final class DeletePlan implements WritePlan {
+    private final TableLayout table;
+    private final RowSelector selector;
+
+    public DeletePlan(Statement.Delete statement, PlanningContext planning) {
+        table = planning.resolveDeleteTarget(statement);
+        Scope scope = Scope.ofTable(planning, table, statement.table().alias());
+        selector = new RowSelector(table, statement.table(), statement.selection(), scope, false);
+    }
+
+    @Override
+    public Access getAccess() {
+        return selector.getAccess();
+    }
+
+    @Override
+    public UpdateResult executeWrite(ExecutionContext context) {
+        TableWrites writes = context.openWrites(table, true);
+        List<LockedRow> rows = selector.lockRows(writes, context);
+        rows.forEach(writes::deleteRow);
+        return new UpdateResult(rows.size(), 0, "");
+    }
+}

@@ -1,0 +1,52 @@
+package io.quorate.sql.write;
+
+import io.quorate.language.syntax.Statement;
+import io.quorate.sql.api.UpdateResult;
+import io.quorate.sql.plan.ExecutionContext;
+import io.quorate.sql.plan.PlanningContext;
+import io.quorate.sql.plan.Scope;
+import io.quorate.transaction.LockedRow;
+import io.quorate.transaction.TableLayout;
+import io.quorate.transaction.TableWrites;
+import java.util.List;
+
+/** The plan of an UPDATE. All rows are selected before the first is changed, so none is changed twice. */
+public final class UpdatePlan implements WritePlan {
+    private final TableLayout table;
+    private final RowSelector selector;
+    private final List<ColumnAssignment> assignments;
+    private final boolean ignore;
+
+    public UpdatePlan(Statement.Update statement, PlanningContext planning) {
+        table = planning.resolveUserTable(statement.table());
+        Scope scope = Scope.ofTable(planning, table, statement.table().alias());
+        selector = new RowSelector(table, statement.table(), statement.selection(), scope, true);
+        assignments = ColumnAssignment.bindAll(
+                statement.assignments(), scope, ColumnAssignment.createBinder(scope, scope, table));
+        ColumnAssignment.checkTargets(table, assignments);
+        ignore = statement.ignore();
+    }
+
+    @Override
+    public Access getAccess() {
+        return selector.getAccess();
+    }
+
+    @Override
+    public UpdateResult executeWrite(ExecutionContext context) {
+        TableWrites writes = context.openWrites(table, true);
+        RowEditor editor = new RowEditor(writes, context, ignore);
+        List<LockedRow> rows = selector.lockRows(writes, context);
+        int changedCount = 0;
+        for (LockedRow row : rows) {
+
+            changedCount +=
+                    editor.updateRow(row, row.getValues().clone(), assignments) == RowEditor.Outcome.CHANGED ? 1 : 0;
+            editor.finishRow();
+        }
+        return new UpdateResult(
+                context.getSessionAccess().getOptions().foundRows() ? rows.size() : changedCount,
+                context.getAssignedInsertId(),
+                UpdateResult.formatUpdateSummary(rows.size(), changedCount, context.getWarningCount()));
+    }
+}

@@ -1,0 +1,10 @@
+package io.quorate.transaction;
+
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A submitted commit, as the later holders of its locks see it.  */
+final class PendingCommit {
+    /** Completes once the entry is committed and every new read waits for its apply. Fails if the commit does. */
+    final CompletableFuture<@Nullable Void> acknowledged = new CompletableFuture<>();
+}

@@ -1,0 +1,250 @@
+package io.quorate.transaction;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import io.quorate.language.runtime.ExecutionControl;
+import io.quorate.language.syntax.Statement.LockWait;
+import io.quorate.language.syntax.Statement.Locking;
+import io.quorate.schema.codec.KeyCodec;
+import io.quorate.store.Cursor;
+import io.quorate.store.ReadView;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Acquires the key locks of one statement in one table, and reads the newest values under them.
+ *
+ * <p>A request gives up its key lock while it waits for a range lock, because the holder of the range may need that
+ * key.
+ */
+public final class RowLocker {
+    /** The cost of a point read in units of one scanned row. */
+    public static final int LOOKUP_WORK = 4;
+
+    final Transaction transaction;
+    final TableLayout table;
+    final RangeLockTable ranges;
+    final LockTable keyLocks;
+    final ExecutionControl control;
+    private final TableWrites writes;
+    private final EpochState epochState;
+    private final Duration timeout;
+
+    RowLocker(
+            Transaction transaction,
+            TableWrites writes,
+            EpochState epochState,
+            ExecutionControl control,
+            Duration timeout) {
+        this.transaction = transaction;
+        this.writes = writes;
+        this.epochState = epochState;
+        this.control = control;
+        this.timeout = timeout;
+        table = writes.getTable();
+        ranges = epochState.getRangeLocks(table);
+        keyLocks = epochState.locks();
+    }
+
+    public Transaction getTransaction() {
+        return transaction;
+    }
+
+    /** Locks a primary key, and returns its row unless there is none or it is skipped. */
+    public @Nullable LockedRow lockRow(byte[] primaryKey, Locking mode) {
+        KeyLock lock = lockPrimaryKey(primaryKey, mode);
+        return lock == null ? null : readRow(lock);
+    }
+
+    /**
+     * Locks and returns the row that has {@code key} in a unique index, unless it is skipped. If no row has it, locks
+     * the key instead.
+     */
+    public @Nullable LockedRow lockRowByUniqueKey(int indexNumber, byte[] key, Locking mode) {
+        if (!keyLocks.priorityRequests.isEmpty()) {
+            awaitPriorityRequests(indexNumber, new ScanRange(key, KeyCodec.getPrefixEnd(key), false), mode);
+        }
+        if (indexNumber == TableLayout.PRIMARY) {
+            return lockRow(key, mode);
+        }
+        int lockPosition = transaction.getLocks().getLockPosition();
+        while (true) {
+            KeyLock keyLock = lockKey(indexNumber, key, LockMode.SHARED, mode.lockWait());
+            if (keyLock == null || keyLock.getValue().length == 0) {
+                return null;
+            }
+            byte[] primaryKey = keyLock.getValue();
+            // The holder of the row needs this key to change or delete the row.
+            transaction.getLocks().releaseLocksAfter(lockPosition);
+            KeyLock rowLock = lockPrimaryKey(primaryKey, mode);
+            LockedRow row = rowLock == null ? null : readRow(rowLock);
+            if (rowLock == null
+                    || (row != null && Arrays.equals(key, table.encodeUniqueKey(indexNumber, row.getValues())))) {
+                return row;
+            }
+            transaction.getLocks().releaseLocksAfter(lockPosition);
+        }
+    }
+
+    @Nullable
+    KeyLock lockPrimaryKey(byte[] primaryKey, Locking mode) {
+        return lockKey(
+                TableLayout.PRIMARY,
+                primaryKey,
+                mode.exclusive() ? LockMode.EXCLUSIVE_IF_PRESENT : LockMode.SHARED,
+                mode.lockWait());
+    }
+
+    /** Locks the key that {@code row} has in a unique index. The row's lock determines its value, which spares a seek. */
+    KeyLock lockKeyOfRow(int indexNumber, byte[] key, LockedRow row) {
+        byte[] value = indexNumber == TableLayout.PRIMARY
+                ? row.getImage()
+                : requireNonNull(row.lock).key.bytes();
+        return requireNonNull(lockKey(indexNumber, key, LockMode.EXCLUSIVE, LockWait.WAIT, value));
+    }
+
+    /** Locks a key of a unique index and reads its value. Returns null if the key is skipped. */
+    @Nullable
+    KeyLock lockKey(int indexNumber, byte[] key, LockMode mode, LockWait lockWait) {
+        return lockKey(indexNumber, key, mode, lockWait, null);
+    }
+
+    private @Nullable KeyLock lockKey(
+            int indexNumber, byte[] key, LockMode mode, LockWait lockWait, byte @Nullable [] knownValue) {
+        int lockPosition = transaction.getLocks().getLockPosition();
+        while (true) {
+            KeyLock lock = keyLocks.acquireLock(new LockTable.Request(
+                    transaction, table.createLockKey(indexNumber, key), mode, lockWait, control, timeout));
+            if (lock == null) {
+                return null;
+            }
+            if (lock.submittedValue == null) {
+                byte[] stored = knownValue != null ? knownValue : readStoredValue(indexNumber, lock.key);
+                lock.submittedValue = stored;
+                transaction.addMemory(stored.length);
+            }
+            boolean exclusive = mode.isExclusive(lock.getValue());
+            if (!exclusive && transaction.getLocks().getLockPosition() > lockPosition) {
+                lock.downgrade();
+            }
+            RowKeys row = ranges.isEmpty() ? null : getRowKeys(indexNumber, lock);
+            if (row == null || ranges.tryPassRanges(transaction, row, exclusive)) {
+                return lock;
+            }
+            // An earlier hold of a row in another transaction's range was a shared one.
+            lock.downgrade();
+            transaction.getLocks().releaseLocksAfter(lockPosition);
+            if (!LockTable.mayWait(lockWait)) {
+                return null;
+            }
+            awaitRanges(row, exclusive);
+        }
+    }
+
+    /** Returns once the ranges that kept the transaction from locking or creating {@code row} are released. */
+    void awaitRanges(RowKeys row, boolean exclusive) {
+        transaction.getLocks().recordConflict();
+        long startNanos = System.nanoTime();
+        Supplier<List<Transaction>> blockers = () -> ranges.listBlockers(transaction, row, exclusive);
+        if (awaitFirstBlocker(blockers, startNanos)) {
+            return;
+        }
+        if (exclusive) {
+            transaction
+                    .getLocks()
+                    .setPriorityRequest(keyLocks.priorityRequests.addRequest(transaction, row.listKeys(), blockers));
+        }
+        while (!awaitFirstBlocker(blockers, startNanos)) {
+            control.checkCancellation();
+        }
+    }
+
+    /** Waits until one of {@code blockers} has ended, and returns whether none remains. */
+    private boolean awaitFirstBlocker(Supplier<List<Transaction>> blockers, long startNanos) {
+        List<Transaction> present = blockers.get();
+        if (present.isEmpty()) {
+            return true;
+        }
+        CompletableFuture<Boolean> released = present.getFirst().getLocks().getRangeRelease();
+        while (!released.isDone() && System.nanoTime() - startNanos < LockTable.MAX_SPIN_NANOS) {
+            Thread.onSpinWait();
+        }
+        if (!released.isDone()) {
+            transaction.awaitSignal(
+                    transaction.createWait("Waiting for range lock", blockers, released.copy()),
+                    control,
+                    timeout.toNanos() - (System.nanoTime() - startNanos));
+        }
+        return blockers.get().isEmpty();
+    }
+
+    /** Precedes a locking read of {@code range}. */
+    void awaitPriorityRequests(int indexNumber, ScanRange range, Locking mode) {
+        if (mode.lockWait() == LockWait.WAIT) {
+            keyLocks.priorityRequests.awaitRequests(
+                    transaction, table.getIndex(indexNumber).keyspaceId(), range, control, timeout);
+        }
+    }
+
+    /** Returns a row as of the last submitted commit, or {@link KeyLock#ABSENT}, without locking it. */
+    byte[] readSubmittedRow(byte[] primaryKey) {
+        KeyLock.Key key = table.createLockKey(TableLayout.PRIMARY, primaryKey);
+        KeyLock lock = keyLocks.findLock(key);
+        byte[] image = lock == null ? null : lock.submittedValue;
+        if (image == null) {
+            return readStoredValue(TableLayout.PRIMARY, key);
+        }
+        transaction.getLocks().addDependency(requireNonNull(lock).getPendingCommit());
+        return image;
+    }
+
+    ReadView openLatestView() {
+        return writes.openLatestView();
+    }
+
+    UniqueKeyFilter getFilter(int indexNumber) {
+        return epochState.filters().getFilter(table, indexNumber);
+    }
+
+    private @Nullable LockedRow readRow(KeyLock lock) {
+        byte[] image = lock.getValue();
+        return image.length == 0
+                ? null
+                : new LockedRow(lock, image, table.getRowCodec().decodeRow(image));
+    }
+
+    private @Nullable RowKeys getRowKeys(int indexNumber, KeyLock lock) {
+        byte[] value = lock.getValue();
+        if (value.length == 0) {
+            return null;
+        }
+        byte[] key = lock.key.bytes();
+        if (indexNumber == TableLayout.PRIMARY) {
+            return new RowKeys(table, value).setKey(indexNumber, key);
+        }
+        byte[] storedKey = Arrays.copyOf(key, key.length + value.length);
+        System.arraycopy(value, 0, storedKey, key.length, value.length);
+        return new RowKeys(table, null).setKey(indexNumber, storedKey);
+    }
+
+    /** The view must be newer than the lock, or it could miss a commit whose pending image has been removed. */
+    private byte[] readStoredValue(int indexNumber, KeyLock.Key key) {
+        try (ReadView view = openLatestView()) {
+            if (indexNumber == TableLayout.PRIMARY) {
+                return requireNonNullElse(view.get(key.keyspaceId(), key.bytes()), KeyLock.ABSENT);
+            }
+            if (!getFilter(indexNumber).mayContain(key.bytes())) {
+                return KeyLock.ABSENT;
+            }
+            try (Cursor cursor =
+                    view.openCursor(key.keyspaceId(), key.bytes(), KeyCodec.getPrefixEnd(key.bytes()), false)) {
+                return cursor.next() ? table.extractPrimaryKey(indexNumber, cursor.getKey()) : KeyLock.ABSENT;
+            }
+        }
+    }
+}

@@ -1,0 +1,246 @@
+package io.quorate.transaction;
+
+import static java.util.Objects.requireNonNull;
+
+import io.quorate.base.Futures;
+import io.quorate.commit.CommitService;
+import io.quorate.language.runtime.MemoryAccount;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The key locks and range locks of one transaction, and the pending commits on which they make it depend. Only the
+ * transaction's thread uses it, unless a method says otherwise.
+ *
+ * <p>A commit releases its locks as soon as its entry is submitted to the log, and leaves its values as pending images.
+ * A transaction that then acquires one of those locks depends on that commit. Its own entry follows in the log and
+ * cannot commit first, but any other reply must wait for {@link #drainDependencies}.
+ */
+public final class TransactionLocks {
+    private static final int LOCK_BYTES = 160;
+
+    private final Transaction transaction;
+    private final CommitService commitService;
+    private final MemoryAccount memory;
+    private final List<KeyLock> locks = new ArrayList<>(2);
+    private final List<RangeLock> ranges = new ArrayList<>();
+    private @Nullable LockTable lockTable;
+    private @Nullable Set<PendingCommit> dependencies;
+
+    /** Created before the first range is published. */
+    private @Nullable CompletableFuture<Boolean> rangeRelease;
+
+    private volatile @Nullable PendingCommit pendingCommit;
+    private PriorityRequests.@Nullable Request priorityRequest;
+    private int conflictCount;
+
+    TransactionLocks(Transaction transaction, CommitService commitService, MemoryAccount memory) {
+        this.transaction = transaction;
+        this.commitService = commitService;
+        this.memory = memory;
+    }
+
+    /** Must precede the first lock. */
+    void setLockTable(LockTable table) {
+        lockTable = table;
+    }
+
+    int getLockCount() {
+        return locks.size() + ranges.size();
+    }
+
+    /** Returns whether another transaction waits for one of the key locks. */
+    boolean hasWaiters() {
+        for (KeyLock lock : locks) {
+            if (lock.hasWaiters()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Removes the pending images of {@code commit}, which is applied. */
+    void finishCommit(PendingCommit commit) {
+        for (KeyLock lock : locks) {
+            requireNonNull(lockTable).finishCommit(lock, commit);
+        }
+    }
+
+    /** Returns a position for {@link #releaseLocksAfter}. It rises with every key that becomes locked. */
+    public int getLockPosition() {
+        return locks.size();
+    }
+
+    /** Releases the key locks after {@code position}, under which nothing may have been written. */
+    public void releaseLocksAfter(int position) {
+        releaseLocksAfter(position, _ -> false);
+    }
+
+    void releaseLocksAfter(int position, Predicate<KeyLock> isRetained) {
+        int retainedEnd = position;
+        long releasedBytes = 0;
+        for (int index = position; index < locks.size(); index++) {
+            KeyLock lock = locks.get(index);
+            if (isRetained.test(lock)) {
+                locks.set(retainedEnd++, lock);
+            } else {
+                releasedBytes += estimateBytes(lock);
+                requireNonNull(lockTable).releaseLock(lock, transaction, null);
+            }
+        }
+        if (retainedEnd < locks.size()) {
+            locks.subList(retainedEnd, locks.size()).clear();
+            memory.addBytes(-releasedBytes);
+        }
+    }
+
+    /** Like {@link #releaseLocksAfter(int)}, but keeps the locks of {@code rows}. */
+    public void releaseOtherLocksAfter(int position, List<LockedRow> rows) {
+        Set<KeyLock> retained =
+                rows.stream().map(row -> requireNonNull(row.lock)).collect(Collectors.toSet());
+        releaseLocksAfter(position, retained::contains);
+    }
+
+    /** Releases {@code released}, without visiting the locks that precede all of them. */
+    void releaseRecentLocks(Set<KeyLock> released) {
+        int position = locks.size();
+        for (int foundCount = 0; foundCount < released.size(); ) {
+            foundCount += released.contains(locks.get(--position)) ? 1 : 0;
+        }
+        releaseLocksAfter(position, lock -> !released.contains(lock));
+    }
+
+    boolean isLockedAfter(int position, KeyLock lock) {
+        return locks.subList(position, locks.size()).contains(lock);
+    }
+
+    /** Returns how many lock requests have had to wait. */
+    public int getConflictCount() {
+        return conflictCount;
+    }
+
+    /**
+     * At READ COMMITTED, removes the ranges of the closed cursors, and returns whether another transaction has written
+     * in a part that they had passed.
+     */
+    public boolean endScan() {
+        boolean missedWrite = false;
+        while (!transaction.isRepeatableRead() && !ranges.isEmpty()) {
+            RangeLock range = ranges.getLast();
+            removeRange(range);
+            missedWrite |= range.hasMissedWrite();
+        }
+        return missedWrite;
+    }
+
+    /**
+     * Returns a future of the pending commits whose locks were acquired since the last call. A reply need not wait for
+     * their apply, because the next statement waits for the writes that were acknowledged before it.
+     */
+    public CompletableFuture<@Nullable Void> drainDependencies() {
+        if (dependencies == null) {
+            return Futures.COMPLETED;
+        }
+        CompletableFuture<?>[] commits =
+                dependencies.stream().map(commit -> commit.acknowledged).toArray(CompletableFuture<?>[]::new);
+        dependencies = null;
+        return CompletableFuture.allOf(commits).exceptionally(_ -> {
+            // The outcome of the other commit may be unknown, but this transaction has submitted nothing.
+            throw commitService.createWriteRefusal();
+        });
+    }
+
+    /** The ranges of a commit remain until it is applied, and make those who pass them depend on it. */
+    void releaseLocks(@Nullable PendingCommit commit) {
+        setPriorityRequest(null);
+        if (rangeRelease != null) {
+            pendingCommit = commit;
+        }
+        for (KeyLock lock : locks) {
+            requireNonNull(lockTable).releaseLock(lock, transaction, commit);
+        }
+        if (commit == null) {
+            // A second rollback must not release the locks of their next holders.
+            locks.clear();
+        }
+        if (rangeRelease != null) {
+            rangeRelease.complete(true);
+        }
+    }
+
+    void removeRanges() {
+        while (!ranges.isEmpty()) {
+            RangeLock range = ranges.removeLast();
+            range.table.removeRange(range);
+        }
+    }
+
+    /** Returns the submitted commit of a transaction with ranges, or null while those are locked. Thread-safe. */
+    @Nullable
+    PendingCommit getPendingCommit() {
+        return pendingCommit;
+    }
+
+    /** Returns a future that completes when the ranges are no longer locked. Thread-safe once one has been found. */
+    CompletableFuture<Boolean> getRangeRelease() {
+        return requireNonNull(rangeRelease);
+    }
+
+    /** Returns whether the transaction relies on a lock in an index for a key that it has not written. */
+    boolean hasReadKeyspace(long keyspaceId) {
+        return ranges.stream().anyMatch(range -> range.keyspaceId == keyspaceId)
+                || locks.stream()
+                        .anyMatch(lock -> lock.key.keyspaceId() == keyspaceId && lock.uncommittedValue == null);
+    }
+
+    void addRange(RangeLock range) {
+        if (rangeRelease == null) {
+            rangeRelease = new CompletableFuture<>();
+        }
+        memory.addBytes(range.estimateBytes());
+        ranges.add(range);
+        range.table.addRange(range);
+    }
+
+    void removeRange(RangeLock range) {
+        ranges.remove(ranges.lastIndexOf(range));
+        range.table.removeRange(range);
+        memory.addBytes(-range.estimateBytes());
+    }
+
+    void addLock(KeyLock lock) {
+        locks.add(lock);
+        addDependency(lock.getPendingCommit());
+        memory.addBytes(estimateBytes(lock));
+    }
+
+    private static int estimateBytes(KeyLock lock) {
+        byte[] value = lock.submittedValue;
+        return LOCK_BYTES + lock.key.bytes().length + (value == null ? 0 : value.length);
+    }
+
+    void addDependency(@Nullable PendingCommit commit) {
+        if (commit != null) {
+            dependencies = dependencies != null ? dependencies : HashSet.newHashSet(2);
+            dependencies.add(commit);
+        }
+    }
+
+    /** Keeps {@code request} until the next one or the end of the statement, so no reader precedes its write. */
+    void setPriorityRequest(PriorityRequests.@Nullable Request request) {
+        if (priorityRequest != null) {
+            priorityRequest.close();
+        }
+        priorityRequest = request;
+    }
+
+    void recordConflict() {
+        conflictCount++;
+    }
+}

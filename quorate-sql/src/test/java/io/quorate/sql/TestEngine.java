@@ -1,0 +1,142 @@
+package io.quorate.sql;
+
+import io.quorate.base.SqlException;
+import io.quorate.commit.CommitService;
+import io.quorate.commit.CommitTag;
+import io.quorate.language.runtime.Role;
+import io.quorate.schema.Collation;
+import io.quorate.schema.DatabaseDefinition;
+import io.quorate.schema.TableDefinition;
+import io.quorate.sql.api.DdlService;
+import io.quorate.sql.api.RowSet;
+import io.quorate.sql.api.StatementContext;
+import io.quorate.sql.session.SqlEngine;
+import io.quorate.store.GroupVersion;
+import io.quorate.store.Store;
+import io.quorate.store.StoreOptions;
+import io.quorate.store.catalog.CatalogChange;
+import io.quorate.store.payload.CatalogEntry;
+import io.quorate.store.payload.SessionResult;
+import io.quorate.transaction.TableHold;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** A SQL engine on a real store and a {@link TestLog}, with a database named {@code test} and without migrations. */
+public final class TestEngine implements DdlService, AutoCloseable {
+    private static final int EVENT_LOOP_COUNT = 2;
+
+    private final Store store;
+    private final TestLog log;
+    private final SqlEngine engine;
+    private final List<ExecutorService> eventLoops = Stream.generate(Executors::newSingleThreadExecutor)
+            .limit(EVENT_LOOP_COUNT)
+            .toList();
+    private final Set<CommitTag> migrationTags = ConcurrentHashMap.newKeySet();
+    private final List<TestSession> sessions = new ArrayList<>();
+
+    public TestEngine(Path directory) {
+        store = Store.open(directory, StoreOptions.forMemory(2L << 30));
+        log = new TestLog(store);
+        engine = new SqlEngine(store, log, this);
+        CatalogChange creation = new CatalogChange.CreateDatabase(new DatabaseDefinition("test", Collation.DEFAULT));
+        changeCatalog(1, new CatalogEntry(List.of(creation), List.of(), null)).join();
+    }
+
+    public Store getStore() {
+        return store;
+    }
+
+    public SqlEngine getEngine() {
+        return engine;
+    }
+
+    public void raiseGroupVersion() {
+        CommitService.adaptCallback(
+                        callback -> log.submit(log.getWritableEpoch(), GroupVersion.LATEST.encodeEntry(), callback))
+                .join();
+    }
+
+    /** Pretends that the statement with {@code tag} has started a migration. */
+    public void recordMigration(CommitTag tag) {
+        migrationTags.add(tag);
+    }
+
+    public TestLog getLog() {
+        return log;
+    }
+
+    public TestSession openSession() {
+        return openSession(Role.ADMIN);
+    }
+
+    synchronized TestSession openSession(Role role) {
+        return openSession(role, sessions.size() + 1L);
+    }
+
+    synchronized TestSession openSession(Role role, long connectionId) {
+        TestSession session =
+                new TestSession(engine, connectionId, role, eventLoops.get(sessions.size() % EVENT_LOOP_COUNT));
+        sessions.add(session);
+        session.executeAll("USE test");
+        return session;
+    }
+
+    TableDefinition getTable(String name) {
+        return store.getCatalog().getTable("test", name);
+    }
+
+    TableHold holdWrites(String tableName) {
+        return engine.holdWrites(getTable(tableName).id());
+    }
+
+    SessionResult findSessionResult(long sessionId) {
+        return store.findSessionResult(sessionId);
+    }
+
+    void stepDown() {
+        log.stepDown();
+        engine.handleStepDown();
+    }
+
+    @Override
+    public CompletableFuture<Void> changeCatalog(long epoch, CatalogEntry entry) {
+        return CommitService.adaptCallback(callback -> log.submit(epoch, entry.encode(), callback));
+    }
+
+    @Override
+    public Alteration alterTable(
+            long epoch, Supplier<TableDefinition> table, String statement, StatementContext context) {
+        throw SqlException.unsupported("migrations in TestEngine");
+    }
+
+    @Override
+    public boolean hasMigration(CommitTag tag) {
+        return migrationTags.contains(tag);
+    }
+
+    @Override
+    public List<TableDefinition> listMigrationTargets() {
+        return List.of();
+    }
+
+    @Override
+    public RowSet listMigrations() {
+        return new RowSet(List.of(), List.of());
+    }
+
+    @Override
+    public void close() {
+        sessions.forEach(TestSession::close);
+        engine.close();
+        eventLoops.forEach(ExecutorService::close);
+        store.close();
+    }
+}

@@ -1,0 +1,107 @@
+package io.quorate.store;
+
+import io.quorate.store.cache.RowKey;
+import io.quorate.store.catalog.Catalog;
+import io.quorate.store.payload.StoreException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Snapshot;
+
+/**
+ * The state after one batch: a RocksDB snapshot with the catalog and the keyspaces that match it. The apply thread
+ * creates it, and all read views that open before the next batch share it.
+ */
+final class StoreVersion extends ReferenceCounted {
+    final Database database;
+    final KeyspaceSet keyspaces;
+    final Catalog catalog;
+    final long appliedIndex;
+    final long commitTimeMicros;
+    final List<PendingCheck> pendingChecks;
+    final Snapshot snapshot;
+    private final long sequence;
+    private final ReadOptions readOptions;
+
+    StoreVersion(
+            Database database,
+            KeyspaceSet keyspaces,
+            Catalog catalog,
+            long appliedIndex,
+            long commitTimeMicros,
+            List<PendingCheck> pendingChecks) {
+        database.retain();
+        keyspaces.retain();
+        pendingChecks.forEach(check -> check.keyspaces().forEach(Keyspace::retain));
+        this.pendingChecks = pendingChecks;
+        this.database = database;
+        this.keyspaces = keyspaces;
+        this.catalog = catalog;
+        this.appliedIndex = appliedIndex;
+        this.commitTimeMicros = commitTimeMicros;
+        this.snapshot = database.getRocksDb().getSnapshot();
+        this.sequence = snapshot.getSequenceNumber();
+        this.readOptions = new ReadOptions().setSnapshot(snapshot);
+    }
+
+    byte @Nullable [] readValue(Keyspace keyspace, byte[] key) {
+        if (!DiskReadDetector.shouldSample()) {
+            return readThroughCache(keyspace, keyspace.toStoredKey(key));
+        }
+        long startNanos = System.nanoTime();
+        byte[] value = readThroughCache(keyspace, keyspace.toStoredKey(key));
+        database.getDiskReadDetector().recordSample(System.nanoTime() - startNanos);
+        return value;
+    }
+
+    private byte @Nullable [] readThroughCache(Keyspace keyspace, byte[] key) {
+        if (!keyspace.isRowCacheEnabledAt(sequence)) {
+            return readStoredValue(keyspace, key);
+        }
+        RowKey rowKey = new RowKey(keyspace.getColumnFamilyId(), key);
+        byte[] row = database.getRowCache().findRow(rowKey, sequence);
+        if (row == null) {
+            row = readStoredValue(keyspace, key);
+            if (row != null) {
+                database.getRowCache().offerRow(rowKey, row, sequence);
+            }
+        }
+        return row;
+    }
+
+    byte @Nullable [] readMetadata(String key) {
+        try {
+            return database.getRocksDb().get(readOptions, key.getBytes(StandardCharsets.UTF_8));
+        } catch (RocksDBException e) {
+            throw new StoreException("cannot read metadata record " + key, e);
+        }
+    }
+
+    SortedMap<String, byte[]> listMetadata(String prefix) {
+        try {
+            return database.listMetadata(prefix, readOptions);
+        } catch (StoreException e) {
+            throw database.recordFailure(e);
+        }
+    }
+
+    byte @Nullable [] readStoredValue(Keyspace keyspace, byte[] storedKey) {
+        try {
+            return keyspace.getRocksDb().get(keyspace.getHandle(), readOptions, storedKey);
+        } catch (RocksDBException e) {
+            throw keyspace.recordReadFailure(e);
+        }
+    }
+
+    @Override
+    void dispose() {
+        readOptions.close();
+        database.getRocksDb().releaseSnapshot(snapshot);
+        pendingChecks.forEach(check -> check.keyspaces().forEach(Keyspace::release));
+        keyspaces.release();
+        database.release();
+    }
+}

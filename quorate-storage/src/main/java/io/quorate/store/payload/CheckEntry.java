@@ -1,0 +1,26 @@
+package io.quorate.store.payload;
+
+import io.quorate.base.ByteReader;
+import io.quorate.base.ByteWriter;
+
+/**
+ * Marks the log index at which the nodes compare their data, or saves the state of the background check.
+ *
+ * @param viewId names the read view that each node keeps, or is {@link #NO_VIEW}
+ * @param state replaces the metadata record {@link #STATE_KEY} unless it is empty
+ */
+public record CheckEntry(long viewId, byte[] state) {
+    public static final long NO_VIEW = 0;
+    public static final String STATE_KEY = "consistency-check";
+
+    public static CheckEntry decode(ByteReader body) {
+        return new CheckEntry(body.readLong(), body.readSizedBytes());
+    }
+
+    public byte[] encode() {
+        ByteWriter writer = PayloadKind.CHECK.startPayload();
+        writer.writeLong(viewId);
+        writer.writeSizedBytes(state);
+        return writer.toByteArray();
+    }
+}

@@ -1,5 +1,0 @@
-/** Rules and utilities that every other package may use. */
-@NullMarked
-package io.quorate.base;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,9 +1,0 @@
-package io.quorate.replication;
-
-import io.quorate.replication.message.Envelope;
-
-/** Sends messages to peers. It may lose, duplicate or reorder them, and never blocks or calls into the protocol. */
-@FunctionalInterface
-public interface Transport {
-    void send(NodeId recipient, Envelope envelope);
-}

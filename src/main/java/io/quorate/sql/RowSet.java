@@ -1,7 +1,0 @@
-package io.quorate.sql;
-
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-
-/** A result set in memory. */
-public record RowSet(List<ResultColumn> columns, List<@Nullable Object[]> rows) {}

@@ -1,5 +1,0 @@
-/** The scalar operators and functions, and the binder that turns syntax trees into expressions of them. */
-@NullMarked
-package io.quorate.sql.function;
-
-import org.jspecify.annotations.NullMarked;

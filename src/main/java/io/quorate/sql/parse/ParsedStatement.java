@@ -1,7 +1,0 @@
-package io.quorate.sql.parse;
-
-import io.quorate.sql.syntax.Statement;
-import java.util.Set;
-
-/** A syntax tree, the numbers of its tokens and placeholders, and the user variables that it assigns with {@code :=}. */
-public record ParsedStatement(Statement statement, int tokenCount, int parameterCount, Set<String> assignedVariables) {}

@@ -1,5 +1,0 @@
-/** Tokenization, literal extraction for the statement cache, and the grammar of all statements but DDL and SHOW. */
-@NullMarked
-package io.quorate.sql.parse;
-
-import org.jspecify.annotations.NullMarked;

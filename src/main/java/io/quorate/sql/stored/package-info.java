@@ -1,5 +1,0 @@
-/** The expressions of generated columns and CHECK constraints: their text, their limits and their evaluation. */
-@NullMarked
-package io.quorate.sql.stored;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Immutable syntax trees, which can represent only the SQL that the engine executes. */
-@NullMarked
-package io.quorate.sql.syntax;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,8 +1,0 @@
-package io.quorate.sql.transaction;
-
-import io.quorate.sql.runtime.ExecutionControl;
-import java.time.Duration;
-
-/** A statement that takes locks, and how long it waits for each. */
-public record LockRequester(
-        LockOwner owner, ExecutionControl control, Duration rowLockTimeout, Duration tableLockTimeout) {}

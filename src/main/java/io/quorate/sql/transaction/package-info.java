@@ -1,5 +1,0 @@
-/** Transactions: row locks, pending images, uniqueness checks, commit and the table write gate. */
-@NullMarked
-package io.quorate.sql.transaction;
-
-import org.jspecify.annotations.NullMarked;
