@@ -3,3 +3,70 @@
 **Question for separate machines.** On one machine, five cold nodes share one disk and saturate it, so that run cannot tell whether a node with its own disk and
 2 GiB is limited by the processor, the disk, memory reclaim or waiting for others. What limits 0.2.0 at the headline size, and what could that hardware do?
 The smallest cluster that answers it is the headline setting itself: five nodes and three client machines.
+
+## Method
+
+Release 0.2.0 with its defaults, `bench main-job --supervised --readers r1,r2`. Five 8-core virtual machines in three zones, about 3 ms apart through user-space tunnels, and three client machines.
+Each node ran in a memory control group of 2 GiB, page cache included. A script read `/proc/stat`, `/proc/diskstats` and each thread's `stat` and `schedstat` every second; phase times are from the nodes' logs.
+The hosts have other tenants, and each column is one run.
+
+**The table has 26 million rows, not 32.** The machines have 24 GiB of free disk. The first attempt loaded 32 million rows (8,442 MiB), and the migration was refused: it needed 8,997 MiB, and the nodes had 8,028 to 8,991
+above one and a half reserves of 4 GiB. That should have been computed first. One machine lost 3.6 of its 8 cores to its host during that load, and was replaced.
+
+At peak load the migration did not end, so the second column repeats it at a third of the load, with faults (`--t0 100s --no-verify`).
+
+## The table
+
+With five machines, half is the third, and 90% is the last. The fourth is given too.
+
+| | Peak load, no faults | A third of the load, with faults |
+|---|---|---|
+| **Time** | **Not finished;** stopped after about 670 s | **62.8 s,** 414,000 rows/s. Void (the cut-over preceded the primary's kill), not verified, and over the latency limits. |
+| **Limit** (below) | 12 s, or 2.1 million rows/s | 10 s |
+| Backfill done: first; third; fourth; last | 119; 367; 560 s; never | 33; 41; 44; 64 s |
+| Ready: first; third; fourth; last | 158 s; never (the second at 460 s) | 45; 63; 111 s; the fifth was killed at 50 s |
+| Long tail | Unbounded | 48 s after the cut-over |
+| Writes completed; reads completed | 25,500 of 30,000/s; 46,200 of 50,000/s | All; all but 72 |
+| Write p50; p99 | Over 1 s: the backlog grew from before the migration on | 8.4; 26.8 ms (7.8; 13.7 before) |
+| Read p50; p99 | Mostly over 1 s | 4.8; 55.9 ms (6.1; 72.2 before) |
+| *Cores of 8, primary; mean replica* | *First 420 s* | *First 60 s, without the killed replica* |
+| Computing: requests | 4.0; 4.1 | 1.7; 1.5 |
+| Computing: build | 0.1 (0.3 until ready); 0.1 | 0.8; 0.8 |
+| Computing: compactions | 0.7; 0.4, with two more threads always waiting for a core | 0.8; 0.2 |
+| Computing: apply, replication, log, JVM | 0.8; 0.5 | 1.0; 0.8 |
+| Sending: interrupts, the tunnel and other processes | 0.8; 0.6 | 1.1; 0.7 |
+| Idle while a thread waits for the disk | 0.2; 0.5 | 0.5; 0.8 |
+| Idle otherwise | 1.1; 0.7 | 1.8; 2.2 |
+| Withheld by the host | 0.2; 1.1 (0.1 to 2.5) | 0.1; 0.9 (0.1 to 1.6) |
+| Request threads waiting for a core | 22; 47 to 64 | 2; 1 to 2 |
+| Disk reads/s; MB/s read; MB/s written | 11,000 to 23,000; 145 to 239; 47 to 90 | 7,000 to 8,400; 240 to 351; 117 to 182 |
+| The pacer's reason for holding the build | Latency of fsyncs, reads or writes, or apply lag, in 68 to 100% of the samples | The same in 86 to 100% |
+| **Why the last were last** | Requests saturated every replica. Three filled their disks and deleted their builds, at 442, 457 and 633 s. | A slower machine: its host withheld 1.6 cores. It was left out, and then needed 36 s to merge the staged writes, during which it refused 72 reads. |
+
+## The limit
+
+`fio` on each machine, medians of five: 2.37 GB/s sequential reads, 1.71 GB/s writes, 91,000 random reads/s of 4 KiB. The costs of a row are the estimates in [the roofline](#roofline-of-a-row).
+
+| Resource | The build needs | Left by the peak load | Time |
+|---|---|---|---|
+| Disk | 13.7 GB read and 6.4 GB written: 9.5 s | 78%, after 17,000 reads/s and 45 MB/s of log and compactions | **12 s** |
+| Processor | 23 core-seconds | 2.6 cores, if the primary took the 5.2 of a [cached table](separate-machines.md) and 8.5 µs for each miss | 9 s |
+| Network | Nothing: each node builds from its own data | | |
+
+### Roofline of a row
+
+Estimated from the operations, not measured: 0.3 µs to read, convert and write the row, 0.2 for the new index, 0.1 for two unchanged indexes, and 0.3 for digests and reading back.
+A cold build reads about 525 bytes and writes 245. The build's threads took 1.9 µs a row in both runs.
+
+## What stands in the way
+
+1. **The machines are busy, so each must be given less to do.** A write costs the primary's SQL threads 157 µs and a read costs the replicas' 350 µs, about 40% of it in the kernel. With 50 runnable threads on 8 cores, the build got a tenth of a core.
+   The disks were at a quarter of their random reads or less. The cost of a miss comes before any work on the build.
+2. **Starved compactions turn overload into failure.** The files grew to 19 GB for two layouts of about 7 GB each, and the page cache fell to 220 to 660 MiB. This is probably the unexplained 2.5 times of the long copy.
+3. **With room, the build is already near the goal,** on less than one core. It waits for its pacer, while two cores idle. The pacer holds it for latencies that cold reads and the hosts cause.
+4. **The headline table does not fit these machines.** It needs about 1 GiB more to be admitted, and more for the writes during the build. Fewer bytes for each row, or a reserve that follows the usable size of the file system (24 GiB, where it reports 252), must come first.
+
+**Wrong guess.** The primary was expected to be last, as with a cached table. At peak load it was ready 300 s before the best replica, because a tenth of the reads are ranges of ten rows, which makes a replica's requests dearer in total.
+Building on the replicas first would have been the worst order here. Measure again once a miss is cheap.
+
+**Also seen.** `migration show` names the phase of a running node `unreachable` after it has deleted its build.
