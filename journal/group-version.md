@@ -53,5 +53,5 @@ Kept, although the review proposed to delete them:
 | The messages that name a process of 0.1.0 in `status` and `credentials` | They are the error for an unsupported upgrade. |
 
 Changed tests, each because its old behavior no longer exists: `SessionTest` and `TestLog` (a lock grant is always logged, so the log refuses entries without a majority;
-a result always has its details), `EvaluationBudgetTest` (a build survives a crash at every version), `TableFilesTest` (indexes are always partitioned), `SnapshotTransferTest`,
+a result always has its details), `EvaluationBudgetTest` (a build survives a crash at every version), `TableFilesTest` (indexes are always partitioned), `ShadowBuilderTest` (a build of 0.1.0 starts again), `SnapshotTransferTest`,
 `MigrationStartTest`, `MigrationControllerTest`, `SetColumnTest`, `StoredExpressionTest`, `ConversionVersionTest` and `DroppedKeyValuesTest` (no primary plans below version 3), and `RollingUpgradeIT` (one release).

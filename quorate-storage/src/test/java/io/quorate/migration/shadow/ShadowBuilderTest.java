@@ -307,8 +307,8 @@ class ShadowBuilderTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"DIRECT, true, true", "DIRECT, false, true", "DRAINING, false, false"})
-    void continuesABuildOfVersion1(String stage, boolean isVerified, boolean keepsShadowTable) throws IOException {
+    @CsvSource({"DIRECT, true", "DIRECT, false", "DRAINING, false"})
+    void restartsABuildOfVersion1(String stage, boolean isVerified) throws IOException {
         openBuilder(() -> {});
         scenario.waitUntil(node::confirmReady);
         Path attemptDirectory = replaceStateWithVersion1(stage, isVerified);
@@ -317,14 +317,12 @@ class ShadowBuilderTest {
         node.openBuilder(scenario.plan, BuildLimits.createDefault(2), pausedThrottle, () -> {});
         writeChange(null, encodeRow(5000, 5000));
 
-        if (!isVerified) {
-            assertThat(node.confirmReady()).isFalse();
-            pausedThrottle.setControls(true, 0, true);
-        }
+        assertThat(node.confirmReady()).isFalse();
+        pausedThrottle.setControls(true, 0, true);
         scenario.waitUntil(node::confirmReady);
 
         assertThat(node.getBuilder().getProgress().failure()).isNull();
-        assertThat(Files.exists(attemptDirectory)).isEqualTo(keepsShadowTable);
+        assertThat(Files.exists(attemptDirectory)).isFalse();
         assertThat(countShadowRows()).isEqualTo(ROW_COUNT + 1);
     }
 
