@@ -20,8 +20,13 @@
 | A dry run before each start | Misses the writes during the build, and doubles the time |
 | The existing rule `EXACT_VALUES` at group version 3 | A primary of 0.2.0 would plan a retry or a queued migration without it |
 | A refusal only in the node below version 4 | A primary of 0.2.0 ignores the request's new property. `UncheckedLossGuard` therefore classifies the change in the command too. |
+| That guard only in the command | The first fix. A group that did not answer the command, and had a primary of 0.2.0 when the rollout reached it, still rounded. The coordinator now runs the guard before each start, retry and revert, and halts the rollout at a refusal. |
+| A refusal of every rollout while a group does not answer | One dead group would block all others |
 
-**Limits.** `'1.5'` to `DECIMAL(4,2)` is a conflict, because it converts back to `'1.50'`. A group that does not answer the command, and whose primary still runs 0.2.0 when a rollout reaches it, rounds as that release does.
+Moving the guard showed two more holes below version 4. It compared the statement with the current table, although a queued migration converts the result of the earlier ones; a change of a type is now refused while the table has
+an unfinished migration. It also missed the third revert of `ADD COLUMN`, which drops the column again; it now follows the chain to the original statement.
 
-**Tests.** `DataLossRulesTest`, `DataLossIT`, `TableChangeTest.classifiesOnlyInjectiveConversionsAsLossless`. `AlterStatementIT.countsChangedValuesInDryRun`, `StoredExpressionIT.revertsNeitherOverAssignedValuesNorToReplacedOnes`,
+**Limits.** `'1.5'` to `DECIMAL(4,2)` is a conflict, because it converts back to `'1.50'`. A coordinator of 0.2.0 has no guard. Below version 4, the guard and the start are two requests, so an `ALTER TABLE` between them can change what the statement converts.
+
+**Tests.** The four `RolloutServiceTest.*BelowVersion4`, `SqlLossClassifierTest`, `DataLossRulesTest`, `DataLossIT`, `TableChangeTest.classifiesOnlyInjectiveConversionsAsLossless`. `AlterStatementIT.countsChangedValuesInDryRun`, `StoredExpressionIT.revertsNeitherOverAssignedValuesNorToReplacedOnes`,
 `RowNumberingIT` and the fault workload's reverts lose values on purpose, and now pass the option.

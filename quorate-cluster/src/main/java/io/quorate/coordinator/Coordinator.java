@@ -6,6 +6,7 @@ import io.quorate.cluster.ClusterConfig;
 import io.quorate.cluster.ClusterFileWatcher;
 import io.quorate.cluster.CoordinatorConfig;
 import io.quorate.cluster.admin.ClusterClient;
+import io.quorate.cluster.admin.migration.LossClassifier;
 import io.quorate.cluster.admin.migration.RolloutApi;
 import io.quorate.cluster.http.HttpRoutes;
 import io.quorate.cluster.http.HttpServer;
@@ -37,14 +38,22 @@ public final class Coordinator implements AutoCloseable {
 
     /** Starts the coordinator {@code config}. */
     public Coordinator(
-            ClusterConfig cluster, Credentials credentials, CoordinatorConfig config, TableResolver tableResolver) {
+            ClusterConfig cluster,
+            Credentials credentials,
+            CoordinatorConfig config,
+            TableResolver tableResolver,
+            LossClassifier lossClassifier) {
         ClusterFileWatcher clusterFile = new ClusterFileWatcher(cluster);
         client = new ClusterClient(credentials);
         tls = TlsContexts.open(credentials, config);
         FleetMonitor monitor = new FleetMonitor(clusterFile, client);
         store = new SqlRolloutStore(clusterFile, client, credentials);
         RolloutService rollouts = new RolloutService(
-                store, new PrimaryGateway(monitor, client.getAdminClient()), tableResolver, InstantSource.system());
+                store,
+                new PrimaryGateway(monitor, client.getAdminClient()),
+                tableResolver,
+                lossClassifier,
+                InstantSource.system());
         RolloutMonitor rolloutMonitor = new RolloutMonitor(monitor, rollouts);
         PrimaryBalancer balancer = new PrimaryBalancer(config.id(), monitor, client.getAdminClient());
 

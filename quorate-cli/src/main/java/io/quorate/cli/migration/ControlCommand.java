@@ -9,7 +9,6 @@ import io.quorate.cluster.admin.migration.MigrationApi;
 import io.quorate.cluster.admin.migration.MigrationApi.Action;
 import io.quorate.cluster.admin.migration.MigrationReport;
 import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -36,9 +35,9 @@ abstract class ControlCommand extends ShowCommand {
         return new MigrationApi.ControlRequest(migrationId, action, 0);
     }
 
-    /** Returns the guard for the groups of {@code report} that are in {@code state}. */
-    final UncheckedLossGuard createGuard(MigrationReport report, GroupMigration.State state) {
-        return new UncheckedLossGuard(
+    /** Returns the check of the groups of {@code report} that are in {@code state}. */
+    final DataLossCheck createLossCheck(MigrationReport report, GroupMigration.State state) {
+        return new DataLossCheck(
                 getClient(),
                 report.groups().stream()
                         .filter(group -> group.state() == state)
@@ -93,16 +92,12 @@ abstract class ControlCommand extends ShowCommand {
         void handleMigration(MigrationClient client, String migrationId, List<GroupConfig> groups) {
             if (!dataLoss.isAccepted()) {
                 MigrationReport report = client.showMigration(migrationId, groups);
-                UncheckedLossGuard guard = createGuard(report, GroupMigration.State.ROLLED_BACK);
-                Optional<String> revertedId = report.findRevertedId();
-                if (revertedId.isEmpty()) {
-                    guard.checkStatement(migrationId, report.database(), report.statement());
-                } else {
-                    String statement = createMigrationClient()
-                            .showMigration(revertedId.get(), groups)
-                            .statement();
-                    guard.checkRevert(migrationId, report.database(), statement);
-                }
+                createLossCheck(report, GroupMigration.State.ROLLED_BACK)
+                        .checkGroups(guard -> report.findRevertedId()
+                                .ifPresentOrElse(
+                                        guard::checkRevert,
+                                        () -> guard.checkStatement(
+                                                migrationId, report.database(), report.statement())));
             }
             super.handleMigration(client, migrationId, groups);
         }
@@ -157,8 +152,8 @@ abstract class ControlCommand extends ShowCommand {
         void handleMigration(MigrationClient client, String migrationId, List<GroupConfig> groups) {
             if (!dataLoss.isAccepted()) {
                 MigrationReport report = client.showMigration(migrationId, groups);
-                createGuard(report, GroupMigration.State.COMPLETED)
-                        .checkRevert(MigrationApi.getRevertId(migrationId), report.database(), report.statement());
+                createLossCheck(report, GroupMigration.State.COMPLETED)
+                        .checkGroups(guard -> guard.checkRevert(migrationId));
             }
             if (!dryRun) {
                 super.handleMigration(client, migrationId, groups);

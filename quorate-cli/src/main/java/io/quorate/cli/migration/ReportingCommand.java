@@ -76,7 +76,7 @@ abstract class ReportingCommand extends ClusterCommand {
     private static @Nullable String describeRollback(MigrationReport report) {
         return Optional.ofNullable(report.error())
                 .or(() -> report.groups().stream()
-                        .filter(GroupMigration::isHalted)
+                        .filter(GroupMigration::halted)
                         .findFirst()
                         .map(GroupMigration::waitReason))
                 .orElse(null);

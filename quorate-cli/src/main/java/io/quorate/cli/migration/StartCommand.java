@@ -86,8 +86,9 @@ final class StartCommand extends ReportingCommand {
         List<GroupConfig> groups = selectGroups(groupNames);
         RolloutApi.StartRequest request = createRequest(groups);
         if (!dataLoss.isAccepted()) {
-            new UncheckedLossGuard(getClient(), groups, getTimeout())
-                    .checkStatement(request.migration().id(), database, statement);
+            new DataLossCheck(getClient(), groups, getTimeout())
+                    .checkGroups(
+                            guard -> guard.checkStatement(request.migration().id(), database, statement));
         }
         if (dryRun) {
             reportDryRun(groups, MigrationApi.DRY_RUN, request.migration());

@@ -2,6 +2,7 @@ package io.quorate.cli.setup;
 
 import io.quorate.base.SqlException;
 import io.quorate.cli.common.ServerCommand;
+import io.quorate.cli.common.SqlLossClassifier;
 import io.quorate.cluster.ClusterConfig;
 import io.quorate.cluster.CoordinatorConfig;
 import io.quorate.cluster.security.Credentials;
@@ -36,7 +37,8 @@ public final class CoordinatorCommand {
 
         @Override
         protected AutoCloseable startServer(ClusterConfig cluster, Credentials credentials, CoordinatorConfig process) {
-            return new Coordinator(cluster, credentials, process, CoordinatorCommand::resolveTables);
+            return new Coordinator(
+                    cluster, credentials, process, CoordinatorCommand::resolveTables, new SqlLossClassifier());
         }
     }
 

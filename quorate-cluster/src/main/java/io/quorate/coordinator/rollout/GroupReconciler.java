@@ -3,16 +3,20 @@ package io.quorate.coordinator.rollout;
 import io.quorate.base.OperationException;
 import io.quorate.base.OperationException.Kind;
 import io.quorate.cluster.admin.Empty;
+import io.quorate.cluster.admin.Endpoint;
 import io.quorate.cluster.admin.NodeApi;
 import io.quorate.cluster.admin.migration.GroupMigration;
 import io.quorate.cluster.admin.migration.GroupMigration.State;
+import io.quorate.cluster.admin.migration.LossClassifier;
 import io.quorate.cluster.admin.migration.MigrationApi;
 import io.quorate.cluster.admin.migration.MigrationApi.Action;
 import io.quorate.cluster.admin.migration.MigrationRequest;
+import io.quorate.cluster.admin.migration.UncheckedLossGuard;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * <p>It first raises the group's {@link MigrationApi#FENCE fence} to the task's revision, so that the group rejects the
  * requests of every coordinator that has read an earlier one. Requests are also idempotent or tied to the task's attempt.
  */
-record GroupReconciler(GroupGateway gateway, Rollout rollout, GroupTask task, RolloutOrder order) {
+record GroupReconciler(
+        GroupGateway gateway, LossClassifier lossClassifier, Rollout rollout, GroupTask task, RolloutOrder order) {
     sealed interface Result {}
 
     record Observed(GroupMigration migration) implements Result {}
@@ -76,10 +81,10 @@ record GroupReconciler(GroupGateway gateway, Rollout rollout, GroupTask task, Ro
 
     private Result ensureAttemptStarted(@Nullable GroupMigration found) {
         if (found == null) {
-            return findDeferral().orElseGet(() -> new Observed(startMigration()));
+            return startAttempt(this::startMigration);
         }
         MigrationRequest expected = rollout.migration();
-        boolean sameRequest = found.hasStatement(expected.statement())
+        boolean sameRequest = found.hasChange(rollout.getKind(), expected.statement())
                 && (rollout.revertedId() != null || found.database().equals(expected.database()));
         // The group decides whether its migration with this id is the same one, and refuses if it is not.
         GroupMigration migration = sameRequest ? found : startMigration();
@@ -89,7 +94,34 @@ record GroupReconciler(GroupGateway gateway, Rollout rollout, GroupTask task, Ro
         // A retry cannot be postponed, so it could cut over before its cancellation.
         return task.controls().cancelled()
                 ? new Rejected("cancelled before its start")
-                : findDeferral().orElseGet(() -> new Observed(sendControl(Action.RETRY, migration.attempt())));
+                : startAttempt(() -> sendControl(Action.RETRY, migration.attempt()));
+    }
+
+    private Result startAttempt(Supplier<GroupMigration> starter) {
+        return findDeferral().orElseGet(() -> {
+            checkDataLoss();
+            return new Observed(starter.get());
+        });
+    }
+
+    /** The group may not have answered the operator's command, and its table may have changed since. */
+    private void checkDataLoss() {
+        if (task.controls().acceptDataLoss()) {
+            return;
+        }
+        UncheckedLossGuard.Primary primary = new UncheckedLossGuard.Primary() {
+            @Override
+            public <Q, R> R call(Endpoint<Q, R> endpoint, Q request) {
+                return gateway.callPrimary(task.group(), endpoint, request);
+            }
+        };
+        UncheckedLossGuard guard = new UncheckedLossGuard(primary, lossClassifier);
+        MigrationRequest request = rollout.migration();
+        if (rollout.revertedId() == null) {
+            guard.checkStatement(request.id(), request.database(), request.statement());
+        } else {
+            guard.checkRevert(rollout.revertedId());
+        }
     }
 
     /** A paused task is not started, because a metadata-only change would cut over at once. */

@@ -41,7 +41,7 @@ record OutcomeVerifier(GroupGateway gateway, Rollout rollout) {
 
     private boolean hasSameRequest(GroupMigration migration) {
         MigrationRequest expected = rollout.migration();
-        return migration.hasStatement(expected.statement())
+        return migration.hasChange(rollout.getKind(), expected.statement())
                 && migration.database().equals(expected.database());
     }
 
@@ -74,9 +74,8 @@ record OutcomeVerifier(GroupGateway gateway, Rollout rollout) {
     /** Returns whether {@code group} has the result of this revert because it lacks the original change too. */
     private boolean lacksRevertedMigration(String group) {
         String revertedId = rollout.revertedId();
-        // The revert of a revert applies the change again.
-        if (revertedId == null
-                || rollout.migration().statement().startsWith(MigrationApi.REVERT_STATEMENT_PREFIX.repeat(2))) {
+        // Every second revert applies the change again.
+        if (revertedId == null || rollout.origin().revertCount() % 2 == 0) {
             return false;
         }
         return gateway.callPrimary(group, MigrationApi.LIST, Empty.INSTANCE).migrations().stream()

@@ -1,8 +1,11 @@
 package io.quorate.coordinator.rollout;
 
+import io.quorate.cluster.admin.migration.GroupMigration;
 import io.quorate.cluster.admin.migration.GroupMigration.State;
 import io.quorate.cluster.admin.migration.MigrationApi;
+import io.quorate.cluster.admin.migration.MigrationOrigin;
 import io.quorate.cluster.admin.migration.MigrationRequest;
+import io.quorate.cluster.admin.migration.MigrationTexts;
 import io.quorate.cluster.admin.migration.RolloutApi;
 import java.time.Instant;
 import java.util.Comparator;
@@ -29,6 +32,7 @@ public record Rollout(
         long revision,
         MigrationRequest migration,
         @Nullable String revertedId,
+        MigrationOrigin origin,
         int canaryCount,
         int maxConcurrentGroups,
         boolean admitsByLoad,
@@ -38,9 +42,10 @@ public record Rollout(
         boolean dismissed,
         List<String> retriedGroups,
         List<GroupTask> tasks) {
-    /** Supplies the value that a coordinator of an earlier release does not store. */
+    /** Supplies the values that a coordinator of an earlier release does not store. */
     public Rollout {
         retriedGroups = Objects.requireNonNullElse(retriedGroups, List.of());
+        origin = origin != null ? origin : MigrationTexts.decodeOrigin(migration.statement(), revertedId != null);
     }
 
     /** {@code restoreIds} lacks the groups that have no known restore. */
@@ -56,6 +61,7 @@ public record Rollout(
                 1,
                 migration,
                 null,
+                new MigrationOrigin(migration.statement(), 0),
                 request.canaryCount(),
                 request.maxConcurrentGroups(),
                 request.admitsByLoad(),
@@ -74,7 +80,7 @@ public record Rollout(
         MigrationRequest inverse = new MigrationRequest(
                         MigrationApi.getRevertId(getId()),
                         migration.database(),
-                        MigrationApi.REVERT_STATEMENT_PREFIX + migration.statement(),
+                        MigrationTexts.describeRevert(migration.statement()),
                         postponed,
                         options.selectRate(migration.maxRowsPerSecond()),
                         migration.onConflict())
@@ -93,6 +99,7 @@ public record Rollout(
                 1,
                 inverse,
                 getId(),
+                new MigrationOrigin(origin.statement(), origin.revertCount() + 1),
                 canaryCount,
                 maxConcurrentGroups,
                 admitsByLoad,
@@ -106,6 +113,10 @@ public record Rollout(
 
     String getId() {
         return migration.id();
+    }
+
+    GroupMigration.Kind getKind() {
+        return revertedId == null ? GroupMigration.Kind.CHANGE : GroupMigration.Kind.REVERT;
     }
 
     /** Returns the next revision. */
@@ -167,6 +178,7 @@ public record Rollout(
                 revision,
                 migration,
                 revertedId,
+                origin,
                 canaryCount,
                 maxConcurrentGroups,
                 admitsByLoad,
@@ -205,6 +217,7 @@ public record Rollout(
                 newRevision,
                 migration,
                 revertedId,
+                origin,
                 canaryCount,
                 maxConcurrentGroups,
                 admitsByLoad,

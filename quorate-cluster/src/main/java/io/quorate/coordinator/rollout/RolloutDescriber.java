@@ -5,6 +5,7 @@ import io.quorate.cluster.admin.migration.GroupMigration.Layout;
 import io.quorate.cluster.admin.migration.GroupMigration.State;
 import io.quorate.cluster.admin.migration.MigrationReport;
 import io.quorate.cluster.admin.migration.MigrationRequest;
+import io.quorate.cluster.admin.migration.MigrationTexts;
 import io.quorate.cluster.admin.migration.RolloutAdvice;
 import io.quorate.cluster.status.Problem;
 import java.time.Duration;
@@ -29,8 +30,7 @@ final class RolloutDescriber {
         rollout = policy.rollout();
         limitDescription = policy.describeLimit();
         startableGroups = rollout.listStartableGroups();
-        haltReason =
-                rollout.findHaltingGroup().map(group -> GroupMigration.HALT_REASON_PREFIX + group + " rolled back");
+        haltReason = rollout.findHaltingGroup().map(MigrationTexts::describeHalt);
     }
 
     static MigrationReport describeRollout(AdmissionPolicy policy) {
@@ -95,8 +95,8 @@ final class RolloutDescriber {
         String pauseReason = task.controls().restored() ? RESTORE_PAUSE : null;
         String orderReason = policy.observations().waitReasons.get(task.group());
         if (task.isPending()) {
-            if (haltReason.isPresent() && !startableGroups.contains(task.group())) {
-                return createReport(task, State.QUEUED, haltReason.get());
+            if (isHalted(task)) {
+                return createReport(task, State.QUEUED, haltReason.orElseThrow());
             }
             if (!hasPrimary) {
                 return createReport(task, State.BLOCKED, "the group has no primary");
@@ -130,6 +130,10 @@ final class RolloutDescriber {
                                 observation.failure()));
     }
 
+    private boolean isHalted(GroupTask task) {
+        return task.isPending() && haltReason.isPresent() && !startableGroups.contains(task.group());
+    }
+
     private GroupMigration createReport(GroupTask task, State state, @Nullable String waitReason) {
         return createReport(task, state, waitReason, state == State.COMPLETED ? 1.0 : 0.0);
     }
@@ -145,10 +149,12 @@ final class RolloutDescriber {
                 request.database(),
                 null,
                 request.statement(),
+                rollout.getKind(),
                 state,
                 task.attempt(),
                 outcome.error(),
                 waitReason,
+                isHalted(task),
                 outcome.startedAt(),
                 outcome.elapsedSeconds(),
                 progress,

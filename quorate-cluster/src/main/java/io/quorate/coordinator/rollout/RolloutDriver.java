@@ -6,6 +6,7 @@ import io.quorate.base.OperationException;
 import io.quorate.base.Parallel;
 import io.quorate.cluster.admin.NodeStatus;
 import io.quorate.cluster.admin.migration.GroupMigration;
+import io.quorate.cluster.admin.migration.LossClassifier;
 import io.quorate.cluster.admin.migration.MigrationApi;
 import io.quorate.cluster.admin.migration.MigrationReport;
 import io.quorate.coordinator.rollout.RolloutObservations.LayoutVersion;
@@ -28,6 +29,7 @@ final class RolloutDriver {
     private final RolloutStore store;
     private final GroupGateway gateway;
     private final TableResolver tableResolver;
+    private final LossClassifier lossClassifier;
     private final InstantSource clock;
     /** Keyed by rollout id. */
     private final LoadingCache<String, RolloutObservations> observations =
@@ -36,8 +38,14 @@ final class RolloutDriver {
     /** The unsettled rollouts of the last round, whose builds share the hosts. */
     private volatile List<Rollout> concurrentRollouts = List.of();
 
-    RolloutDriver(RolloutStore store, GroupGateway gateway, TableResolver tableResolver, InstantSource clock) {
+    RolloutDriver(
+            RolloutStore store,
+            GroupGateway gateway,
+            TableResolver tableResolver,
+            LossClassifier lossClassifier,
+            InstantSource clock) {
         this.tableResolver = tableResolver;
+        this.lossClassifier = lossClassifier;
         this.store = store;
         this.gateway = gateway;
         this.clock = clock;
@@ -136,7 +144,8 @@ final class RolloutDriver {
             GroupTask current = gateway.findPrimaryStatus(task.group())
                     .map(task::handleGroupRestore)
                     .orElse(task);
-            GroupReconciler.Result result = new GroupReconciler(gateway, rollout, current, order).reconcileGroup();
+            GroupReconciler.Result result =
+                    new GroupReconciler(gateway, lossClassifier, rollout, current, order).reconcileGroup();
             if (result instanceof GroupReconciler.Deferred(String reason) && reason != null) {
                 waitReasons.put(task.group(), reason);
             }

@@ -2,7 +2,6 @@ package io.quorate.coordinator.rollout;
 
 import io.quorate.cluster.admin.NodeStatus;
 import io.quorate.cluster.admin.migration.GroupMigration.State;
-import io.quorate.cluster.admin.migration.MigrationApi;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -130,10 +129,7 @@ final class RolloutOrder {
     }
 
     private Set<String> resolveTables(Rollout subject) {
-        String statement = subject.migration().statement();
-        while (statement.startsWith(MigrationApi.REVERT_STATEMENT_PREFIX)) {
-            statement = statement.substring(MigrationApi.REVERT_STATEMENT_PREFIX.length());
-        }
-        return tableResolver.resolveTables(subject.migration().database(), statement);
+        return tableResolver.resolveTables(
+                subject.migration().database(), subject.origin().statement());
     }
 }

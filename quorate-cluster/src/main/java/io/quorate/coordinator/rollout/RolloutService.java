@@ -4,6 +4,7 @@ import io.quorate.base.OperationException;
 import io.quorate.base.Parallel;
 import io.quorate.cluster.admin.NodeStatus;
 import io.quorate.cluster.admin.migration.GroupMigration.State;
+import io.quorate.cluster.admin.migration.LossClassifier;
 import io.quorate.cluster.admin.migration.MigrationApi;
 import io.quorate.cluster.admin.migration.MigrationApi.Action;
 import io.quorate.cluster.admin.migration.MigrationReport;
@@ -42,11 +43,16 @@ public final class RolloutService {
     private final Map<String, Rollout> knownRollouts = new ConcurrentHashMap<>();
     private volatile @Nullable Instant readAt;
 
-    public RolloutService(RolloutStore store, GroupGateway gateway, TableResolver tableResolver, InstantSource clock) {
+    public RolloutService(
+            RolloutStore store,
+            GroupGateway gateway,
+            TableResolver tableResolver,
+            LossClassifier lossClassifier,
+            InstantSource clock) {
         this.gateway = gateway;
         this.store = store;
         this.clock = clock;
-        driver = new RolloutDriver(store, gateway, tableResolver, clock);
+        driver = new RolloutDriver(store, gateway, tableResolver, lossClassifier, clock);
     }
 
     /** Runs one round of every unsettled rollout. */

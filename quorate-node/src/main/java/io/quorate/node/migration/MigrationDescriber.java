@@ -85,12 +85,14 @@ final class MigrationDescriber {
                 spec.database(),
                 spec.table(),
                 spec.statement(),
+                spec.revertedId() == null ? GroupMigration.Kind.CHANGE : GroupMigration.Kind.REVERT,
                 status.state(),
                 migration.attempt(),
                 stage instanceof Stage.RolledBack rolledBack
                         ? describeError(rolledBack.code(), rolledBack.reason())
                         : null,
                 status.waitReason(),
+                false,
                 migration.submittedAt(),
                 toSeconds(migration.getElapsedTime(Instant.now())),
                 progress.fraction(),

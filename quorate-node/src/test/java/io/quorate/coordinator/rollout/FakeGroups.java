@@ -7,6 +7,7 @@ import io.quorate.cluster.admin.GroupView;
 import io.quorate.cluster.admin.GroupViewBuilder;
 import io.quorate.cluster.admin.NodeApi;
 import io.quorate.cluster.admin.NodeStatus;
+import io.quorate.cluster.admin.migration.DryRunReport;
 import io.quorate.cluster.admin.migration.GroupMigration;
 import io.quorate.cluster.admin.migration.GroupMigration.State;
 import io.quorate.cluster.admin.migration.MigrationApi;
@@ -34,6 +35,7 @@ public final class FakeGroups implements GroupGateway {
     final Set<String> withoutMajority = ConcurrentHashMap.newKeySet();
     final Set<String> failingRequests = ConcurrentHashMap.newKeySet();
     final Set<String> withUnreadyPrimary = ConcurrentHashMap.newKeySet();
+    final Set<String> belowVersion4 = ConcurrentHashMap.newKeySet();
     final Set<String> refusingStarts = ConcurrentHashMap.newKeySet();
 
     final Set<String> refusingReverts = ConcurrentHashMap.newKeySet();
@@ -41,6 +43,7 @@ public final class FakeGroups implements GroupGateway {
 
     final Map<String, MigrationApi.Estimate> estimates = new ConcurrentHashMap<>();
     public final Map<String, Double> etaSeconds = new ConcurrentHashMap<>();
+    volatile String tableDefinition = "";
     volatile UnaryOperator<GroupViewBuilder> configureView = UnaryOperator.identity();
     /** Runs before a group handles a request for one migration. */
     volatile Consumer<Object> requestListener = _ -> {};
@@ -77,6 +80,11 @@ public final class FakeGroups implements GroupGateway {
         if (endpoint.equals(NodeApi.STATUS)) {
             return endpoint.responseType().cast(getPrimaryStatus(group));
         }
+        if (endpoint.equals(MigrationApi.DRY_RUN)) {
+            return endpoint.responseType()
+                    .cast(new DryRunReport(
+                            group, "shop.t", "metadata", false, 0, 0, 0, List.of(), List.of(), null, tableDefinition));
+        }
         if (endpoint.equals(MigrationApi.LIST)) {
             return endpoint.responseType()
                     .cast(new MigrationApi.MigrationList(migrations.values().stream()
@@ -106,6 +114,8 @@ public final class FakeGroups implements GroupGateway {
 
     private NodeStatus getPrimaryStatus(String group) {
         GroupViewBuilder view = new GroupViewBuilder(group).setEpoch(restoredEpochs.getOrDefault(group, 1L));
+        int version = belowVersion4.contains(group) ? 3 : 4;
+        view.setVersions(version, version, 1, 2, 3, 4, 5);
         return configureView.apply(view).build().findPrimaryStatus().orElseThrow();
     }
 
@@ -254,16 +264,19 @@ public final class FakeGroups implements GroupGateway {
         }
 
         GroupMigration describeMigration() {
+            boolean isRevert = request.statement().startsWith("REVERT");
             return new GroupMigration(
                     request.id(),
                     group,
                     request.database(),
                     "t",
                     request.statement(),
+                    isRevert ? GroupMigration.Kind.REVERT : GroupMigration.Kind.CHANGE,
                     getState(),
                     attempt,
                     error,
                     null,
+                    false,
                     startedAt,
                     1,
                     backfilled ? 1 : 0.5,
@@ -277,7 +290,7 @@ public final class FakeGroups implements GroupGateway {
                     getRevertState(),
                     GroupMigration.Layout.determineLayout(
                             request.id(),
-                            request.statement().startsWith("REVERT"),
+                            isRevert,
                             getState() == State.COMPLETED && getRevertState() != GroupMigration.RevertState.COMPLETED),
                     revisions.getOrDefault(List.of(group, request.id()), 0L));
         }

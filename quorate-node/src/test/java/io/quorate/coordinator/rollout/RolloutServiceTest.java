@@ -7,6 +7,7 @@ import io.quorate.base.OperationException;
 import io.quorate.base.Parallel;
 import io.quorate.cluster.admin.migration.GroupMigration;
 import io.quorate.cluster.admin.migration.GroupMigration.State;
+import io.quorate.cluster.admin.migration.LossClassifier;
 import io.quorate.cluster.admin.migration.MigrationApi;
 import io.quorate.cluster.admin.migration.MigrationApi.Action;
 import io.quorate.cluster.admin.migration.MigrationReport;
@@ -19,6 +20,8 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -31,6 +34,21 @@ class RolloutServiceTest {
     private static final Instant RESTORE_TIME = Instant.parse("2027-01-01T00:00:00Z");
     private static final TableResolver TABLE_RESOLVER = (_, statement) ->
             Arrays.stream(statement.split(" ")).skip(2).limit(1).collect(Collectors.toSet());
+    private static final String LOSSY_STATEMENT = "ALTER TABLE t MODIFY price DECIMAL(10,0)";
+    private static final String TABLE_WITH_FRACTION = "CREATE TABLE t (price DECIMAL(10,2))";
+    private static final LossClassifier LOSS_CLASSIFIER = new LossClassifier() {
+        @Override
+        public Optional<String> findLossyColumn(String database, String statement, BinaryOperator<String> reader) {
+            return Optional.of("price")
+                    .filter(_ -> statement.equals(LOSSY_STATEMENT)
+                            && reader.apply(database, "t").equals(TABLE_WITH_FRACTION));
+        }
+
+        @Override
+        public Optional<String> findAddedColumn(String database, String statement) {
+            return Optional.of("c").filter(_ -> statement.contains(" ADD c "));
+        }
+    };
 
     private final InMemoryRolloutStore store = new InMemoryRolloutStore();
     private final FakeGroups groups = new FakeGroups();
@@ -98,7 +116,7 @@ class RolloutServiceTest {
         assertState(State.ROLLED_BACK);
         applyControl(Action.RETRY);
 
-        new RolloutDriver(store, groups, TABLE_RESOLVER, () -> now).advanceRollout(outdated);
+        new RolloutDriver(store, groups, TABLE_RESOLVER, LOSS_CLASSIFIER, () -> now).advanceRollout(outdated);
 
         assertRunningGroups("g1");
     }
@@ -388,7 +406,8 @@ class RolloutServiceTest {
     void keepsProgressOfGroupWhoseEndIsNotYetStored() {
         startRollout(0, 5, false);
         Rollout stored = store.findRollout("m1").orElseThrow();
-        RolloutDriver driver = new RolloutDriver(new InMemoryRolloutStore(), groups, TABLE_RESOLVER, () -> now);
+        RolloutDriver driver =
+                new RolloutDriver(new InMemoryRolloutStore(), groups, TABLE_RESOLVER, LOSS_CLASSIFIER, () -> now);
         groups.finishBackfills(GROUPS.toArray(String[]::new));
 
         // The update fails, because this driver's store lacks the revision.
@@ -481,7 +500,7 @@ class RolloutServiceTest {
         Rollout outdated = store.findRollout("m1").orElseThrow();
         applyControl(Action.PAUSE);
 
-        new RolloutDriver(store, groups, TABLE_RESOLVER, () -> now).advanceRollout(outdated);
+        new RolloutDriver(store, groups, TABLE_RESOLVER, LOSS_CLASSIFIER, () -> now).advanceRollout(outdated);
 
         assertThat(groups.listGroups(State.PAUSED)).containsExactly("g1");
     }
@@ -995,6 +1014,73 @@ class RolloutServiceTest {
     }
 
     @Test
+    void startsNoLossyChangeInGroupThatReturnsBelowVersion4() {
+        groups.withoutMajority.add("g2");
+        groups.belowVersion4.add("g2");
+        groups.tableDefinition = TABLE_WITH_FRACTION;
+        startLossyRollout();
+        finishAllRollouts();
+        groups.withoutMajority.clear();
+        finishAllRollouts();
+
+        assertThat(groups.listAttempts("g2")).isEmpty();
+        assertThat(service.showRollout("m1").groups().get(1).error()).contains("column 'price'", "--accept-data-loss");
+
+        service.controlRollout(new RolloutApi.ControlRequest(
+                new MigrationApi.ControlRequest("m1", Action.RETRY, 0).withAcceptDataLoss(true), List.of()));
+        finishAllRollouts();
+        assertState(State.COMPLETED);
+    }
+
+    @Test
+    void retriesNoChangeThatHasBecomeLossyBelowVersion4() {
+        groups.belowVersion4.add("g2");
+        startLossyRollout();
+        groups.failBackfills("g2");
+        finishAllRollouts();
+        groups.tableDefinition = TABLE_WITH_FRACTION;
+
+        applyControl(Action.RETRY);
+        finishAllRollouts();
+
+        assertThat(groups.listAttempts("g2")).containsExactly("m1#1");
+        assertThat(service.showRollout("m1").groups().get(1).error()).contains("column 'price'");
+    }
+
+    @Test
+    void queuesNoConversionOfUnknownLayoutBelowVersion4() {
+        groups.belowVersion4.add("g2");
+        groups.callPrimary("g2", MigrationApi.START, createRequest("earlier", "t"));
+
+        startLossyRollout();
+
+        assertThat(groups.listAttempts("g2")).containsExactly("earlier#1");
+        assertThat(service.showRollout("m1").groups().get(1).error()).contains("unfinished migration earlier");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, ROLLED_BACK", "1, COMPLETED", "2, ROLLED_BACK"})
+    void dropsNoAddedColumnBelowVersion4(int earlierRevertCount, State expectedState) {
+        String id = startRollout(0, 5, false).id();
+        for (int count = 0; count <= earlierRevertCount; count++) {
+            finishAllRollouts();
+            if (count == earlierRevertCount) {
+                groups.belowVersion4.add("g2");
+            }
+            id = service.controlRollout(new RolloutApi.ControlRequest(
+                            new MigrationApi.ControlRequest(id, Action.REVERT, 0), List.of()))
+                    .id();
+        }
+        finishAllRollouts();
+
+        assertThat(service.showRollout(id).groups().get(1).state()).isEqualTo(expectedState);
+    }
+
+    private void startLossyRollout() {
+        service.startRollout(new RolloutApi.StartRequest(createRequest(LOSSY_STATEMENT, false), GROUPS, 0, 5, false));
+    }
+
+    @Test
     void passesAcceptedDataLossToEveryGroup() {
         service.startRollout(
                 new RolloutApi.StartRequest(createRequest("m1", "t").withAcceptDataLoss(true), GROUPS, 0, 5, false));
@@ -1073,7 +1159,7 @@ class RolloutServiceTest {
     @Test
     void keepsProgressOfEndedGroupInReportOfPreviousRevision() {
         startRollout(0, 1, false);
-        RolloutDriver driver = new RolloutDriver(store, groups, TABLE_RESOLVER, () -> now);
+        RolloutDriver driver = new RolloutDriver(store, groups, TABLE_RESOLVER, LOSS_CLASSIFIER, () -> now);
         Rollout previous = store.findRollout("m1").orElseThrow();
         groups.finishBackfills("g1");
 
@@ -1156,7 +1242,7 @@ class RolloutServiceTest {
     }
 
     private RolloutService startCoordinator() {
-        return new RolloutService(store, groups, TABLE_RESOLVER, () -> now);
+        return new RolloutService(store, groups, TABLE_RESOLVER, LOSS_CLASSIFIER, () -> now);
     }
 
     private static MigrationRequest createRequest(String statement, boolean postponeCutOver) {

@@ -3,14 +3,17 @@ package io.quorate.cluster.admin.migration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One migration in one group.
  *
+ * @param kind whether {@code statement} is the operator's, or only describes a revert
  * @param attempt 1 at the start, and one more after each retry
  * @param error why the migration rolled back
  * @param waitReason why it is queued, blocked or not cutting over
+ * @param halted whether the group does not start until the operator retries another one
  * @param progress the fraction from 0 to 1 that a majority has reached; null if a coordinator has no report of the group
  * @param schemaVersion the schema version that the cut-over created
  * @param conflicts descriptions of rows that do not fit the new layout
@@ -24,10 +27,12 @@ public record GroupMigration(
         String database,
         @Nullable String table,
         String statement,
+        Kind kind,
         State state,
         int attempt,
         @Nullable String error,
         @Nullable String waitReason,
+        Boolean halted,
         Instant startedAt,
         double elapsedSeconds,
         @Nullable Double progress,
@@ -41,8 +46,11 @@ public record GroupMigration(
         RevertState revertState,
         Layout layout,
         long rolloutRevision) {
-    /** Starts the wait reason of a group that its rollout does not start, because another group rolled back. */
-    public static final String HALT_REASON_PREFIX = "not started, because group ";
+    /** Supplies the values that a node or coordinator of release 0.2.0 does not report. */
+    public GroupMigration {
+        kind = kind != null ? kind : MigrationTexts.decodeKind(statement);
+        halted = halted != null ? halted : MigrationTexts.decodeHalt(waitReason);
+    }
 
     /** Returns the progress, or 0 if it is unknown. */
     public double getMinProgress() {
@@ -57,10 +65,12 @@ public record GroupMigration(
                 database,
                 table,
                 statement,
+                kind,
                 newState,
                 attempt,
                 error,
                 reason,
+                halted,
                 startedAt,
                 elapsedSeconds,
                 progress,
@@ -76,20 +86,18 @@ public record GroupMigration(
                 rolloutRevision);
     }
 
-    /** Returns whether this migration runs the statement of a rollout with the same id. */
-    public boolean hasStatement(String rolloutStatement) {
-        return statement.equals(rolloutStatement.strip())
-                || (rolloutStatement.startsWith(MigrationApi.REVERT_STATEMENT_PREFIX)
-                        && statement.startsWith("REVERT MIGRATION "));
+    /** Returns whether this migration makes the change of a rollout with the same id, which determines a revert. */
+    public boolean hasChange(Kind rolloutKind, String rolloutStatement) {
+        return kind == rolloutKind && (kind == Kind.REVERT || statement.equals(rolloutStatement.strip()));
+    }
+
+    /** Returns the migration that this one reverts. */
+    public Optional<String> findRevertedId() {
+        return kind == Kind.REVERT ? MigrationApi.findRevertedId(id) : Optional.empty();
     }
 
     public boolean belongsToRollout() {
         return rolloutRevision > 0;
-    }
-
-    /** Returns whether the group does not start until the operator retries another one. */
-    public boolean isHalted() {
-        return state == State.QUEUED && waitReason != null && waitReason.startsWith(HALT_REASON_PREFIX);
     }
 
     public boolean hasRevert() {
@@ -99,6 +107,11 @@ public record GroupMigration(
     /** Returns whether only {@code quorate migration complete} is missing for the cut-over. */
     public boolean isAwaitingCompletion() {
         return state == State.READY && postponeCutOver;
+    }
+
+    public enum Kind {
+        CHANGE,
+        REVERT
     }
 
     /** Whether {@code quorate migration revert} can undo the migration, or has been run. */
@@ -117,11 +130,10 @@ public record GroupMigration(
 
         /** Returns the layout of a group in which migration {@code id} is or is not {@code inEffect}. */
         public static Layout determineLayout(String id, boolean isRevert, boolean inEffect) {
-            String suffix = MigrationApi.getRevertId("");
-            if (isRevert && id.endsWith(suffix)) {
-                return determineLayout(id.substring(0, id.length() - suffix.length()), true, !inEffect);
-            }
-            return inEffect ? NEW : OLD;
+            return MigrationApi.findRevertedId(id)
+                    .filter(_ -> isRevert)
+                    .map(revertedId -> determineLayout(revertedId, true, !inEffect))
+                    .orElse(inEffect ? NEW : OLD);
         }
     }
 

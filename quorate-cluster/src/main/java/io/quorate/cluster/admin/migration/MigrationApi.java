@@ -5,6 +5,7 @@ import io.quorate.cluster.admin.Empty;
 import io.quorate.cluster.admin.Endpoint;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The migration operations of one group, answered by its primary. An unknown id fails with {@code NOT_FOUND}. */
@@ -39,14 +40,13 @@ public final class MigrationApi {
      */
     public static final Endpoint<Fence, Fence> FENCE = Endpoint.ofCommand("migration/fence", Fence.class, Fence.class);
 
-    /** Precedes the original statement in the statement of an inverse rollout. */
-    public static final String REVERT_STATEMENT_PREFIX = "revert of: ";
-
     /** A group with this many migrations removes the oldest finished one for each new one. */
     public static final int MAX_RETAINED_MIGRATION_COUNT = 1_000;
 
     /** The expected restore id of a group that was never restored or recovered. */
     public static final String NO_RESTORE_ID = "none";
+
+    private static final String REVERT_ID_SUFFIX = "-revert";
 
     private MigrationApi() {}
 
@@ -74,7 +74,14 @@ public final class MigrationApi {
 
     /** Returns the id of the migration that reverts migration {@code id}. It is the same in every group. */
     public static String getRevertId(String id) {
-        return id + "-revert";
+        return id + REVERT_ID_SUFFIX;
+    }
+
+    /** The inverse of {@link #getRevertId}. */
+    static Optional<String> findRevertedId(String revertId) {
+        return revertId.endsWith(REVERT_ID_SUFFIX)
+                ? Optional.of(revertId.substring(0, revertId.length() - REVERT_ID_SUFFIX.length()))
+                : Optional.empty();
     }
 
     /** An operator control. Repeating one that is already in effect succeeds and changes nothing. */

@@ -99,8 +99,8 @@ public record MigrationReport(
     /** Returns whether {@code migration}, which has this rollout's id, is part of it. */
     public boolean includesMigration(GroupMigration migration) {
         return groups.stream()
-                .anyMatch(
-                        group -> group.group().equals(migration.group()) && migration.hasStatement(group.statement()));
+                .anyMatch(group -> group.group().equals(migration.group())
+                        && migration.hasChange(group.kind(), group.statement()));
     }
 
     /** Returns this report for a rollout that may have more groups, so that its end and its progress are unknown. */
@@ -126,23 +126,17 @@ public record MigrationReport(
         return state.isFinished()
                 || ((state == State.READY || hasRollback())
                         && groups.stream()
-                                .allMatch(group -> group.state().isFinished()
-                                        || group.isAwaitingCompletion()
-                                        || group.isHalted()));
+                                .allMatch(group ->
+                                        group.state().isFinished() || group.isAwaitingCompletion() || group.halted()));
     }
 
     /** Returns the migration that this one reverts. */
     public Optional<String> findRevertedId() {
-        String suffix = MigrationApi.getRevertId("");
-        boolean isRevert =
-                statement.startsWith(MigrationApi.REVERT_STATEMENT_PREFIX) || statement.startsWith("REVERT MIGRATION ");
-        return isRevert && id.endsWith(suffix)
-                ? Optional.of(id.substring(0, id.length() - suffix.length()))
-                : Optional.empty();
+        return groups.stream().flatMap(group -> group.findRevertedId().stream()).findFirst();
     }
 
     public boolean hasRollback() {
-        return groups.stream().anyMatch(group -> group.state() == State.ROLLED_BACK || group.isHalted());
+        return groups.stream().anyMatch(group -> group.state() == State.ROLLED_BACK || group.halted());
     }
 
     private static State combineStates(List<GroupMigration> groups) {
@@ -151,7 +145,7 @@ public record MigrationReport(
         // Queued groups follow a ready one, unless a rollback holds them back.
         return state == State.QUEUED
                         && states.contains(State.READY)
-                        && groups.stream().noneMatch(GroupMigration::isHalted)
+                        && groups.stream().noneMatch(GroupMigration::halted)
                 ? State.RUNNING
                 : state;
     }
