@@ -1,10 +1,12 @@
 package io.quorate.workload;
 
+import io.quorate.base.Deadline;
 import io.quorate.base.OperationException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
@@ -13,7 +15,11 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,6 +51,29 @@ public final class Tasks implements AutoCloseable {
         }
     }
 
+    /** Returns the result of {@code task}, or interrupts it and returns nothing if {@code deadline} expires first. */
+    public static <T> Optional<T> callBeforeDeadline(String name, Deadline deadline, Supplier<T> task) {
+        if (deadline.isExpired()) {
+            return Optional.empty();
+        }
+        FutureTask<T> future = new FutureTask<>(task::get);
+        Thread.ofPlatform().name(name).daemon().start(future);
+        try {
+            return Optional.of(future.get(deadline.getRemaining().toNanos(), TimeUnit.NANOSECONDS));
+        } catch (TimeoutException e) {
+            return Optional.empty();
+        } catch (ExecutionException e) {
+            if (e.getCause() instanceof RuntimeException failure) {
+                throw failure;
+            }
+            throw new IllegalStateException("task " + name + " failed", e);
+        } catch (InterruptedException e) {
+            throw propagateInterrupt();
+        } finally {
+            future.cancel(true);
+        }
+    }
+
     /** Sets the thread's interrupt flag and returns the exception that ends a task normally. */
     public static CancellationException propagateInterrupt() {
         Thread.currentThread().interrupt();
@@ -56,7 +85,16 @@ public final class Tasks implements AutoCloseable {
     }
 
     public void start(String name, Runnable task) {
-        threads.add(Thread.ofVirtual().name(name).start(() -> {
+        startThread(Thread.ofVirtual(), name, task);
+    }
+
+    /** For a task with long system calls, which would block a carrier thread of the load generator. */
+    public void startOnPlatformThread(String name, Runnable task) {
+        startThread(Thread.ofPlatform().daemon(), name, task);
+    }
+
+    private void startThread(Thread.Builder builder, String name, Runnable task) {
+        threads.add(builder.name(name).start(() -> {
             try {
                 task.run();
             } catch (RuntimeException e) {

@@ -72,6 +72,12 @@ class MainTest {
             user add shop --timeout 100ms                          | 3 | cannot change user shop in groups g1,g2
             bench faults --cut-over-percent 101                    | 2 | =101, expected 0 to 100
             bench load --group g1,g2                               | 2 | unknown group 'g1,g2'
+            bench main-job --no-faults --cold --node-memory 2GiB   | 2 | need a temporary or supervised group
+            bench load --cold --servers 127.0.0.1:1                | 2 | need a temporary or supervised group
+            bench load --cold --supervised                         | 2 | --cold needs node_memory in
+            bench long-copy --supervised --node-memory 2GiB        | 2 | supervised nodes use node_memory=none
+            bench load --node-memory 512MiB                        | 2 | '512MiB', expected at least 1GiB
+            bench load --launcher /bin/sh                          | 2 | starts only a temporary group
             bench main-job --no-faults --t0 5s                     | 2 | cannot be combined
             """)
     void reportsCauseAndExitCode(String arguments, int expectedExitCode, String expectedMessage) {

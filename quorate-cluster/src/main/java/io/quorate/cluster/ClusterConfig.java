@@ -45,6 +45,19 @@ public record ClusterConfig(
                 coordinators);
     }
 
+    public ClusterConfig withNodeMemory(@Nullable ByteSize newNodeMemory) {
+        return new ClusterConfig(
+                file,
+                credentialsDirectory,
+                memoryProfile,
+                newNodeMemory,
+                logRetention,
+                coordinatorGroup,
+                groups,
+                routers,
+                coordinators);
+    }
+
     public List<NodeConfig> listNodes() {
         return groups.stream().flatMap(group -> group.nodes().stream()).toList();
     }

@@ -65,7 +65,7 @@ final class ClusterFileParser {
                 root.findValue("credentials_directory", this::resolvePath)
                         .orElse(ClusterFile.getDefaultCredentialsDirectory(file)),
                 profile,
-                root.findValue("node_memory", text -> parseNodeMemory(text, profile))
+                root.findValue("node_memory", text -> NodeMemory.parseBudget(text, profile))
                         .orElse(null),
                 root.findValue("log_retention", ByteSize::parse).orElse(null),
                 coordinatorGroup,
@@ -165,19 +165,6 @@ final class ClusterFileParser {
                     "'~' is not expanded in '" + text + "', expected an absolute or relative path");
         }
         return file.resolveSibling(LocalPaths.parsePath(text)).normalize();
-    }
-
-    private static ByteSize parseNodeMemory(String text, MemoryProfile profile) {
-        if (profile == MemoryProfile.SMALL) {
-            throw new IllegalArgumentException(
-                    "'" + text + "', expected none, because memory_profile 'small' has fixed sizes");
-        }
-        ByteSize size = ByteSize.parse(text);
-        if (size.byteCount() < NodeMemory.MIN_BUDGET_BYTES) {
-            throw new IllegalArgumentException(
-                    "'" + text + "', expected at least " + new ByteSize(NodeMemory.MIN_BUDGET_BYTES));
-        }
-        return size;
     }
 
     private static MemoryProfile parseMemoryProfile(String text) {

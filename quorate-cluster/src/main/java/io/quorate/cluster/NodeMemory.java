@@ -17,6 +17,19 @@ public record NodeMemory(long budgetBytes) {
 
     private static final int ALLOCATOR_SLACK_PERCENT = 20;
 
+    /** Throws an {@code IllegalArgumentException} that names the value and the expected one. */
+    public static ByteSize parseBudget(String text, MemoryProfile profile) {
+        if (profile == MemoryProfile.SMALL) {
+            throw new IllegalArgumentException(
+                    "'" + text + "', expected none, because memory_profile 'small' has fixed sizes");
+        }
+        ByteSize size = ByteSize.parse(text);
+        if (size.byteCount() < MIN_BUDGET_BYTES) {
+            throw new IllegalArgumentException("'" + text + "', expected at least " + new ByteSize(MIN_BUDGET_BYTES));
+        }
+        return size;
+    }
+
     /** Returns the configured budget, or a part of the node's share of this machine or control group. */
     public static NodeMemory forNode(NodeConfig node, ClusterConfig cluster) {
         ByteSize configured = cluster.nodeMemory();

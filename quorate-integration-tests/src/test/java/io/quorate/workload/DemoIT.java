@@ -37,6 +37,14 @@ class DemoIT {
                         .assertExitCode(2)
                         .stderr())
                 .contains("--rows=0, expected at least 1");
+        assertThat(CommandResult.runCommand("bench", "main-job", "--cold", "--dir=" + directory)
+                        .assertExitCode(2)
+                        .stderr())
+                .contains("--cold needs --node-memory");
+        assertThat(CommandResult.runCommand("bench", "load", "--cold", "--node-memory=1GiB", "--dir=/dev/shm/absent")
+                        .assertExitCode(2)
+                        .stderr())
+                .contains("file_system=tmpfs");
         assertThat(directory).isEmptyDirectory();
     }
 }

@@ -168,6 +168,8 @@ class FailureScenariosIT {
                         Duration.ofSeconds(2),
                         Duration.ofSeconds(3),
                         true,
+                        false,
+                        BenchSettings.NO_DEADLINE,
                         _ -> List.of(),
                         _ -> {}));
 

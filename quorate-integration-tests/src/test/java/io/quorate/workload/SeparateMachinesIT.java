@@ -39,7 +39,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Runs the main job's faults through supervisors, with half of the reads sent by a reader service. */
+/** Runs the main job's faults through supervisors, with cold tables and half of the reads sent by a reader service. */
 class SeparateMachinesIT {
     private static final int READS_PER_SECOND = 600;
 
@@ -86,11 +86,17 @@ class SeparateMachinesIT {
                 Duration.ofSeconds(2),
                 Duration.ofSeconds(5),
                 true,
+                true,
+                BenchSettings.NO_DEADLINE,
                 table -> List.of(new RemoteReader(client.getAdminClient(), agentAddresses.get(router), "g1", table)),
                 _ -> {});
 
-        MigrationResult result = MainJob.runWithFaults(
-                () -> SupervisedGroup.recreateGroup(group, agentAddresses::get), settings, Duration.ofMillis(300));
+        MigrationResult result = (MigrationResult) MainJob.runHalf(
+                        () -> SupervisedGroup.recreateGroup(group, agentAddresses::get, false),
+                        settings,
+                        Duration.ofMillis(300),
+                        false)
+                .result();
 
         assertThat(result.events().toString()).contains("kill replica", "kill lagging replica", "kill primary");
         assertThat(result.correctness().listSafetyChecks()).allMatch(Check::passed);
@@ -98,6 +104,8 @@ class SeparateMachinesIT {
                 .isEqualTo(result.readsBefore().offered())
                 .isGreaterThan(READS_PER_SECOND);
         assertThat(result.nodes()).hasSize(5).allMatch(node -> node.peakResidentBytes() > 0);
+        assertThat(result.eviction()).isNotNull().matches(eviction -> eviction.busyThreads() > 0);
+        assertThat(result.nodes()).anyMatch(node -> node.diskReadsBefore().requestsPerSecond() > 0);
     }
 
     private void startAgent(ProcessConfig process, Function<HttpRoutes, AutoCloseable> agentFactory) {

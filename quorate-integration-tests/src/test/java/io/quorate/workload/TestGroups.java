@@ -18,8 +18,8 @@ final class TestGroups {
                 "failsafe-reports",
                 "node-logs",
                 directory.getFileName().toString());
-        return TemporaryGroup.startGroup(
-                new TemporaryGroup.Options(directory, MemoryProfile.SMALL, false, false, launchOptions, logDirectory));
+        return TemporaryGroup.startGroup(new TemporaryGroup.Options(
+                directory, MemoryProfile.SMALL, null, false, false, launchOptions, logDirectory));
     }
 
     /** Starts a group whose nodes run with {@code defects}, each of which must patch another class. */

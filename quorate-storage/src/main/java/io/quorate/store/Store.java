@@ -304,6 +304,10 @@ public final class Store implements AutoCloseable {
         return callDatabase(Database::measureCompactionBytes);
     }
 
+    public CompactionBacklog measureCompactionBacklog() {
+        return callDatabase(CompactionBacklog::measureBacklog);
+    }
+
     /** Returns whether a dropped keyspace still has its files, or lost them less than {@code duration} ago. */
     public boolean hasRecentDrop(Duration duration) {
         return maintenance.hasRecentDrop(duration);

@@ -43,6 +43,7 @@ class TreeShapeTest {
                 store.flush();
             }
 
+            assertThat(store.measureCompactionBacklog().level0FileCount()).isEqualTo(100);
             assertThat(rocksDb.getLongProperty("rocksdb.is-write-stopped")).isZero();
             assertThat(rocksDb.getLongProperty("rocksdb.actual-delayed-write-rate"))
                     .isZero();

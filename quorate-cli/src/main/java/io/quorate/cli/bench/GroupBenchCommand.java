@@ -1,17 +1,23 @@
 package io.quorate.cli.bench;
 
+import io.quorate.base.ByteSize;
 import io.quorate.base.OperationException;
 import io.quorate.cluster.Address;
 import io.quorate.cluster.GroupConfig;
 import io.quorate.cluster.MemoryProfile;
+import io.quorate.cluster.NodeMemory;
 import io.quorate.workload.client.GroupEndpoints;
 import io.quorate.workload.client.SqlAccount;
 import io.quorate.workload.client.SqlEndpoint;
 import io.quorate.workload.group.RunningGroup;
 import io.quorate.workload.group.SupervisedGroup;
+import io.quorate.workload.group.TableFiles;
 import io.quorate.workload.group.TargetGroup;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -48,6 +54,18 @@ abstract class GroupBenchCommand extends WorkloadCommand {
     private MemoryProfile memoryProfile = MemoryProfile.STANDARD;
 
     @Option(
+            names = "--node-memory",
+            paramLabel = "SIZE",
+            description = "The node_memory of a temporary group, such as 1536MiB (default: from the machine).")
+    private @Nullable String nodeMemoryText;
+
+    @Option(
+            names = "--launcher",
+            paramLabel = "FILE",
+            description = "The quorate command of another release, which runs the servers of a temporary group.")
+    private @Nullable Path launcher;
+
+    @Option(
             names = "--supervised",
             description =
                     "The nodes in --cluster run under 'quorate bench supervise'. Each run ERASES them and creates the group.")
@@ -69,6 +87,8 @@ abstract class GroupBenchCommand extends WorkloadCommand {
     }
 
     final TargetGroup openGroup() {
+        ByteSize nodeMemory = parseNodeMemory();
+        checkNodeOptions(nodeMemory);
         if (!servers.isEmpty()) {
             if (throughRouter || supervised || groupName != null) {
                 throw OperationException.ofInvalidInput(
@@ -83,9 +103,58 @@ abstract class GroupBenchCommand extends WorkloadCommand {
                 throw OperationException.ofInvalidInput("--supervised needs --cluster");
             }
             AgentCommand.startThreadScheduler();
-            return SupervisedGroup.recreateGroup(runningGroup, AgentCommand::getAgentAddress);
+            return SupervisedGroup.recreateGroup(runningGroup, AgentCommand::getAgentAddress, isCold());
         }
-        return runningGroup != null ? runningGroup : startTemporaryGroup(memoryProfile, throughRouter, false);
+        return runningGroup != null
+                ? runningGroup
+                : startTemporaryGroup(memoryProfile, nodeMemory, launcher, throughRouter, false);
+    }
+
+    private @Nullable ByteSize parseNodeMemory() {
+        try {
+            return nodeMemoryText == null ? null : NodeMemory.parseBudget(nodeMemoryText, memoryProfile);
+        } catch (IllegalArgumentException e) {
+            throw OperationException.ofInvalidInput("invalid --node-memory: " + e.getMessage());
+        }
+    }
+
+    /** Refuses, before any work is done, the options that cannot take effect on the target's nodes. */
+    private void checkNodeOptions(@Nullable ByteSize nodeMemory) {
+        boolean isTemporary = servers.isEmpty() && !hasClusterFile();
+        if (launcher != null && !isTemporary) {
+            throw OperationException.ofInvalidInput(
+                    "--launcher starts only a temporary group; omit --cluster, --servers and QUORATE_CLUSTER, or pass it to 'quorate bench supervise'");
+        }
+        if (launcher != null && !(Files.isRegularFile(launcher) && Files.isExecutable(launcher))) {
+            throw OperationException.ofInvalidInput("--launcher=%s, expected an executable file".formatted(launcher));
+        }
+        if (!isCold() && nodeMemory == null) {
+            return;
+        }
+        if (!isTemporary && !(supervised && servers.isEmpty())) {
+            throw OperationException.ofInvalidInput(
+                    "--cold and --node-memory need a temporary or supervised group; omit --cluster, --servers and QUORATE_CLUSTER, or pass --supervised");
+        }
+        ByteSize configured = isTemporary ? nodeMemory : getCluster().nodeMemory();
+        if (nodeMemory != null && !nodeMemory.equals(configured)) {
+            throw OperationException.ofInvalidInput(
+                    "--node-memory=%s, but supervised nodes use node_memory=%s of %s; change it on every machine"
+                            .formatted(
+                                    nodeMemory,
+                                    Objects.toString(configured, "none"),
+                                    getCluster().file()));
+        }
+        if (configured == null) {
+            throw OperationException.ofInvalidInput(
+                    "--cold needs %s, or the nodes size their own caches for the whole machine"
+                            .formatted(
+                                    isTemporary
+                                            ? "--node-memory"
+                                            : "node_memory in " + getCluster().file()));
+        }
+        if (isCold() && isTemporary) {
+            TableFiles.requireEvictable(getParentDirectory());
+        }
     }
 
     /** Refuses, before any work is done, to inject faults into processes that this command did not start. */

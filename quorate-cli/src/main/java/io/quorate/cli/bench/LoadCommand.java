@@ -14,7 +14,7 @@ import picocli.CommandLine.Option;
         name = "load",
         sortOptions = false,
         description = "Measure latency and CPU use at a steady load, or find the highest rate.")
-final class LoadCommand extends GroupBenchCommand {
+final class LoadCommand extends ColdBenchCommand {
     @Mixin
     private TableLoadOptions options = new TableLoadOptions();
 

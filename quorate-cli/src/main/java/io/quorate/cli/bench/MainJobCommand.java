@@ -4,8 +4,8 @@ import io.quorate.base.OperationException;
 import io.quorate.workload.Report;
 import io.quorate.workload.bench.BenchSettings;
 import io.quorate.workload.bench.MainJob;
-import io.quorate.workload.bench.MigrationRun;
 import java.time.Duration;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -25,6 +25,13 @@ final class MainJobCommand extends MigrationBenchCommand {
             description = "Run only the migration with faults, timed as if the first run had taken this long.")
     private @Nullable Duration t0;
 
+    @Option(
+            names = "--control",
+            negatable = true,
+            description =
+                    "Repeat the last run's load and faults without a migration (default: unless --no-faults or --t0 is given).")
+    private @Nullable Boolean control;
+
     MainJobCommand() {
         super(new TableLoadOptions());
     }
@@ -35,12 +42,13 @@ final class MainJobCommand extends MigrationBenchCommand {
         if (withoutFaults && t0 != null) {
             throw OperationException.ofInvalidInput("--no-faults cannot be combined with --t0");
         }
-        if (withoutFaults) {
-            return MigrationRun.runWithoutFaults(this::openGroup, settings);
+        if (!withoutFaults) {
+            requireNodeControl("pass --no-faults");
         }
-        requireNodeControl("pass --no-faults");
-        return t0 == null
-                ? MainJob.runJob(this::openGroup, settings)
-                : MainJob.runWithFaults(this::openGroup, settings, t0);
+        boolean isWholeJob = !withoutFaults && t0 == null;
+        boolean hasControl = Objects.requireNonNullElse(control, isWholeJob);
+        return isWholeJob
+                ? MainJob.runJob(this::openGroup, settings, hasControl)
+                : MainJob.runHalf(this::openGroup, settings, t0, hasControl);
     }
 }

@@ -10,7 +10,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** A benchmark of one migration under load, whose reads other machines can share. */
-abstract class MigrationBenchCommand extends GroupBenchCommand {
+abstract class MigrationBenchCommand extends ColdBenchCommand {
     @Mixin
     private TableLoadOptions options;
 
@@ -29,6 +29,11 @@ abstract class MigrationBenchCommand extends GroupBenchCommand {
 
     MigrationBenchCommand(TableLoadOptions options) {
         this.options = options;
+    }
+
+    @Override
+    final boolean reportsAtTimeout() {
+        return true;
     }
 
     final BenchSettings createSettings() {

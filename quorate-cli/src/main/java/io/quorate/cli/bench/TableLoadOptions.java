@@ -123,6 +123,8 @@ final class TableLoadOptions {
                 warmUp,
                 coolDown,
                 !skipsVerification,
+                command.isCold(),
+                command.getReportDeadline(),
                 remoteReaders,
                 command::logProgress);
     }

@@ -1,5 +1,6 @@
 package io.quorate.cli.bench;
 
+import io.quorate.base.ByteSize;
 import io.quorate.base.Deadline;
 import io.quorate.base.OperationException;
 import io.quorate.cli.common.ClusterCommand;
@@ -7,20 +8,22 @@ import io.quorate.cluster.GroupConfig;
 import io.quorate.cluster.MemoryProfile;
 import io.quorate.cluster.local.LaunchOptions;
 import io.quorate.workload.Report;
+import io.quorate.workload.Tasks;
 import io.quorate.workload.Timing;
+import io.quorate.workload.bench.BenchSettings;
 import io.quorate.workload.group.RunningGroup;
 import io.quorate.workload.group.TemporaryGroup;
 import java.nio.file.Path;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
+import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** A command that runs a workload and prints its report. The exit code is 1 if any of the report's checks failed. */
 abstract class WorkloadCommand extends ClusterCommand {
+
+    /** The time that a command gets after its {@code --timeout} to stop the load and compute a partial report. */
+    private static final Duration REPORT_TIMEOUT = Duration.ofMinutes(2);
 
     @Option(
             names = "--seed",
@@ -42,29 +45,42 @@ abstract class WorkloadCommand extends ClusterCommand {
 
     private final long startNanos = Timing.getNanos();
 
+    private Deadline reportDeadline = BenchSettings.NO_DEADLINE;
+
     abstract Report runWorkload();
 
-    @Override
-    protected final void runCommand() throws InterruptedException, ExecutionException {
+    /** Returns whether the workload ends by itself, with a partial report, at {@link #getReportDeadline}. */
+    boolean reportsAtTimeout() {
+        return false;
+    }
 
-        FutureTask<Report> task = new FutureTask<>(this::runWorkload);
-        Thread.ofPlatform().name("workload").daemon().start(task);
+    final Deadline getReportDeadline() {
+        return reportDeadline;
+    }
+
+    /** Returns whether table files are kept out of the page cache. */
+    boolean isCold() {
+        return false;
+    }
+
+    final Path getParentDirectory() {
+        return parentDirectory;
+    }
+
+    @Override
+    protected final void runCommand() {
         Deadline deadline = startOptionalDeadline();
-        try {
-            Report report = task.get(deadline.getRemaining().toNanos(), TimeUnit.NANOSECONDS);
-            printResult(report, report.formatText());
-            if (!report.valid()) {
-                setFailure(OperationException.Kind.FAILED);
-            }
-        } catch (TimeoutException e) {
-            task.cancel(true);
-            throw OperationException.ofFailure("the run did not finish within --timeout=%ds"
-                    .formatted(deadline.timeout().toSeconds()));
-        } catch (ExecutionException e) {
-            if (e.getCause() instanceof OperationException failure) {
-                throw failure;
-            }
-            throw e;
+        Duration timeout = deadline.timeout();
+        if (reportsAtTimeout()) {
+            reportDeadline = deadline;
+            deadline = Deadline.after(timeout.plus(REPORT_TIMEOUT));
+        }
+        Report report = Tasks.callBeforeDeadline("workload", deadline, this::runWorkload)
+                .orElseThrow(() -> OperationException.ofFailure(
+                        "the run did not finish within --timeout=%ds".formatted(timeout.toSeconds())));
+        printResult(report, report.formatText());
+        if (!report.valid()) {
+            setFailure(OperationException.Kind.FAILED);
         }
     }
 
@@ -74,13 +90,23 @@ abstract class WorkloadCommand extends ClusterCommand {
 
     final TemporaryGroup startTemporaryGroup(
             MemoryProfile memoryProfile, boolean throughRouter, boolean withCoordinator) {
+        return startTemporaryGroup(memoryProfile, null, null, throughRouter, withCoordinator);
+    }
+
+    final TemporaryGroup startTemporaryGroup(
+            MemoryProfile memoryProfile,
+            @Nullable ByteSize nodeMemory,
+            @Nullable Path launcher,
+            boolean throughRouter,
+            boolean withCoordinator) {
         logProgress("starting five nodes");
         TemporaryGroup group = TemporaryGroup.startGroup(new TemporaryGroup.Options(
                 parentDirectory,
                 memoryProfile,
+                nodeMemory,
                 throughRouter,
                 withCoordinator,
-                LaunchOptions.forTemporaryCluster(),
+                LaunchOptions.forTemporaryCluster().withLauncher(launcher),
                 logDirectory));
         logProgress("the group is writable; to watch it: quorate status --watch --cluster "
                 + group.getCluster().getConfig().file());

@@ -1,5 +1,7 @@
 package io.quorate.workload.bench;
 
+import io.quorate.base.Deadline;
+import io.quorate.workload.Tasks;
 import io.quorate.workload.Timing;
 import io.quorate.workload.client.GroupEndpoints;
 import io.quorate.workload.load.LoadSettings;
@@ -9,9 +11,10 @@ import io.quorate.workload.load.Traffic;
 import io.quorate.workload.table.TableChange;
 import io.quorate.workload.table.TableParameters;
 import io.quorate.workload.table.TableShape;
-import io.quorate.workload.table.TableVerifier;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -21,6 +24,8 @@ import java.util.function.Function;
  * @param warmUp the time under load before anything is measured
  * @param coolDown the time after a cut-over for which the limits still hold
  * @param verifiesTable false skips the final scan of the table, which makes the run not valid
+ * @param isCold whether the table files are kept out of the page cache while the load runs
+ * @param deadline at which a migration run stops and reports what it has measured
  * @param remoteReaders gives the other machines that send reads
  * @param log receives progress lines
  */
@@ -33,16 +38,42 @@ public record BenchSettings(
         Duration warmUp,
         Duration coolDown,
         boolean verifiesTable,
+        boolean isCold,
+        Deadline deadline,
         Function<TableParameters, List<RemoteReader>> remoteReaders,
         Consumer<String> log) {
+    public static final Deadline NO_DEADLINE = Deadline.after(ChronoUnit.CENTURIES.getDuration());
+
     BenchSettings withSeed(long newSeed) {
         return new BenchSettings(
-                shape, change, rowCount, newSeed, load, warmUp, coolDown, verifiesTable, remoteReaders, log);
+                shape,
+                change,
+                rowCount,
+                newSeed,
+                load,
+                warmUp,
+                coolDown,
+                verifiesTable,
+                isCold,
+                deadline,
+                remoteReaders,
+                log);
     }
 
     BenchSettings withLoad(LoadSettings newLoad) {
         return new BenchSettings(
-                shape, change, rowCount, seed, newLoad, warmUp, coolDown, verifiesTable, remoteReaders, log);
+                shape,
+                change,
+                rowCount,
+                seed,
+                newLoad,
+                warmUp,
+                coolDown,
+                verifiesTable,
+                isCold,
+                deadline,
+                remoteReaders,
+                log);
     }
 
     TableWorkload loadTable(GroupEndpoints endpoints) {
@@ -56,17 +87,20 @@ public record BenchSettings(
         return workload;
     }
 
+    /** Skips or abandons the scan of the table at the deadline. */
     Correctness verifyWorkload(TableWorkload workload, boolean migrated) {
-        if (!verifiesTable) {
-            return new Correctness(workload.summarizeFindings(), TableVerifier.Result.SKIPPED);
-        }
-        log.accept("verifying every row and index entry on every live node");
-        return Correctness.verifyWorkload(workload, migrated);
+        Optional<Correctness> verified = !verifiesTable
+                ? Optional.empty()
+                : Tasks.callBeforeDeadline("verify", deadline, () -> {
+                    log.accept("verifying every row and index entry on every live node");
+                    return Correctness.verifyWorkload(workload, migrated);
+                });
+        return verified.orElseGet(() -> Correctness.skipVerification(workload));
     }
 
     void waitForWarmUp(Traffic traffic) {
         log.accept("warming up at writes=%d/s reads=%d/s".formatted(load.writesPerSecond(), load.readsPerSecond()));
-        Timing.sleep(warmUp);
+        deadline.sleepAtMost(warmUp);
         traffic.waitForBacklog();
     }
 
@@ -81,6 +115,8 @@ public record BenchSettings(
                 warmUp,
                 Duration.ofSeconds(3),
                 newVerifiesTable,
+                isCold,
+                deadline,
                 remoteReaders,
                 log);
     }

@@ -2,6 +2,7 @@ package io.quorate.workload.bench;
 
 import static java.util.stream.Collectors.joining;
 
+import io.quorate.base.OperationException;
 import io.quorate.cluster.Names;
 import io.quorate.cluster.admin.migration.DryRunReport;
 import io.quorate.workload.Check;
@@ -19,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -122,13 +124,17 @@ public final class ChangeBench {
         CompletableFuture<TimedDryRun> timedDryRun = new CompletableFuture<>();
         MigrationResult result =
                 MigrationRun.runOnTable(group, settings, workload, () -> timedDryRun.complete(runDryRun(settings)));
+        if (result.outcome() == MigrationResult.Outcome.TIMED_OUT) {
+            throw OperationException.ofFailure(
+                    "'%s' did not finish in %.0f s".formatted(settings.change().getStatement(), result.seconds()));
+        }
         DryRunReport dryRun = timedDryRun.join().report();
         steps.add(new Step(
                 Names.formatConstant(settings.change()),
                 dryRun.method(),
                 workload.getModel().getTargetLayout().indexes().size(),
                 result.seconds(),
-                result.rowsPerSecond(),
+                Objects.requireNonNull(result.rowsPerSecond()),
                 timedDryRun.join().seconds(),
                 dryRun.estimatedSeconds(),
                 dryRun.requiredDiskBytes(),

@@ -14,6 +14,10 @@ public record Correctness(LoadFindings.Summary clients, TableVerifier.Result tab
         return new Correctness(workload.summarizeFindings(), table);
     }
 
+    static Correctness skipVerification(TableWorkload workload) {
+        return new Correctness(workload.summarizeFindings(), TableVerifier.Result.SKIPPED);
+    }
+
     /** Returns the checks that must pass under any fault. */
     public List<Check> listSafetyChecks() {
         return Stream.concat(

@@ -103,6 +103,8 @@ public final class Demo {
                 Duration.ofSeconds(8),
                 Duration.ZERO,
                 true,
+                false,
+                BenchSettings.NO_DEADLINE,
                 _ -> List.of(),
                 log);
     }

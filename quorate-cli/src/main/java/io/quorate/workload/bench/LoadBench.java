@@ -2,6 +2,7 @@ package io.quorate.workload.bench;
 
 import io.quorate.workload.Check;
 import io.quorate.workload.Report;
+import io.quorate.workload.Tasks;
 import io.quorate.workload.TimeRange;
 import io.quorate.workload.Timing;
 import io.quorate.workload.group.GroupAdmin;
@@ -47,6 +48,8 @@ public final class LoadBench {
      *
      * @param direct null unless the load goes through a router
      * @param cpuCores the average cores in use by the load generator and by each local process
+     * @param diskReads of each node of a temporary or supervised group
+     * @param eviction null unless the run is cold
      */
     public record Step(
             boolean held,
@@ -56,10 +59,12 @@ public final class LoadBench {
             LatencySummary reads,
             @Nullable DirectLatency direct,
             Map<String, Double> cpuCores,
+            Map<String, DiskReads> diskReads,
+            PageCacheEvictor.@Nullable Summary eviction,
             List<Check> checks,
             List<TimelinePoint> timeline) {
         String formatText() {
-            return "writes=%d/s reads=%d/s: %s%n  writes: %s%n  reads:  %s%n%s  cores: %s%n%s"
+            return "writes=%d/s reads=%d/s: %s%n  writes: %s%n  reads:  %s%n%s  cores: %s%n%s%s%s"
                     .formatted(
                             writesPerSecond,
                             readsPerSecond,
@@ -68,6 +73,13 @@ public final class LoadBench {
                             reads.formatText(),
                             direct == null ? "" : direct.formatText(),
                             cpuCores,
+                            diskReads.entrySet().stream()
+                                    .map(entry -> "  %s: %s%n"
+                                            .formatted(
+                                                    entry.getKey(),
+                                                    entry.getValue().formatText()))
+                                    .collect(Collectors.joining()),
+                            eviction == null ? "" : "  %s%n".formatted(eviction.formatText()),
                             Check.formatTable(checks));
         }
     }
@@ -154,12 +166,19 @@ public final class LoadBench {
     private boolean runStep(LoadSettings load) {
         TimeRange range;
         Map<String, Double> cpuCores = new TreeMap<>();
-        Traffic direct = group.getEndpoints().router() == null
-                ? null
-                : workload.startDirectTraffic(load.divideBy(ROUTED_REQUESTS_PER_DIRECT_REQUEST));
-        Traffic traffic = workload.startTraffic(load);
-        try (direct;
-                traffic) {
+        UsageSampler usage = new UsageSampler(group);
+        PageCacheEvictor evictor = new PageCacheEvictor(group, settings.isCold());
+        Traffic direct;
+        Traffic traffic;
+        try (evictor;
+                Traffic startedDirect = group.getEndpoints().router() == null
+                        ? null
+                        : workload.startDirectTraffic(load.divideBy(ROUTED_REQUESTS_PER_DIRECT_REQUEST));
+                Traffic started = workload.startTraffic(load);
+                Tasks tasks = new Tasks()) {
+            direct = startedDirect;
+            traffic = started;
+            usage.startSampling(tasks);
             if (steps.isEmpty()) {
                 settings.withLoad(load).waitForWarmUp(traffic);
             } else {
@@ -193,6 +212,8 @@ public final class LoadBench {
                         : new DirectLatency(
                                 direct.writes().summarize(range), direct.reads().summarize(range)),
                 cpuCores,
+                usage.summarizeDiskReads(range),
+                evictor.summarize(range),
                 checks,
                 TimelinePoint.computeTimeline(traffic, workload.getMonitor(), range, range.startNanos())));
         return steps.getLast().held();

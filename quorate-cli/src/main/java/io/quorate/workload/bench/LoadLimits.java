@@ -3,6 +3,7 @@ package io.quorate.workload.bench;
 import io.quorate.workload.Check;
 import io.quorate.workload.TimeRange;
 import io.quorate.workload.load.GroupMonitor;
+import io.quorate.workload.load.LatencySummary;
 import io.quorate.workload.load.RequestSchedule;
 import io.quorate.workload.load.Traffic;
 import java.time.Duration;
@@ -14,6 +15,7 @@ final class LoadLimits {
     private static final Duration WINDOW_STEP = Duration.ofMillis(500);
     private static final double MIN_COMPLETED_PERCENT = 99;
     private static final double MAX_P99_MILLIS = 25;
+    private static final double MAX_P999_MILLIS = 100;
     private static final double MAX_APPLY_LAG_MILLIS = 1000;
     private static final double MAX_SEND_DELAY_MILLIS = 5;
 
@@ -33,6 +35,13 @@ final class LoadLimits {
                 Check.requireAtMost(
                         "worst_10s_read_p99_ms", findWorstP99Millis(traffic.reads(), range, excluded), MAX_P99_MILLIS),
                 Check.requireAtMost("apply_lag_p99_ms", monitor.computeApplyLagP99Millis(range), MAX_APPLY_LAG_MILLIS));
+    }
+
+    /** {@code writes} and {@code reads} are the requests during a migration. */
+    static List<Check> checkTailLatency(LatencySummary writes, LatencySummary reads) {
+        return List.of(
+                Check.requireAtMost("write_p999_ms", writes.p999Ms(), MAX_P999_MILLIS),
+                Check.requireAtMost("read_p999_ms", reads.p999Ms(), MAX_P999_MILLIS));
     }
 
     /** A run in which this check fails is void, because it has measured the load generator. */

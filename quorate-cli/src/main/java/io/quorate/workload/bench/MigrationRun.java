@@ -7,6 +7,7 @@ import io.quorate.workload.Check;
 import io.quorate.workload.Tasks;
 import io.quorate.workload.TimeRange;
 import io.quorate.workload.Timing;
+import io.quorate.workload.bench.MigrationResult.Outcome;
 import io.quorate.workload.client.SqlSession;
 import io.quorate.workload.client.WriteOutcome;
 import io.quorate.workload.group.GroupAdmin;
@@ -27,10 +28,14 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Loads the table, migrates it under load through the faults of a plan, and checks every validity condition. */
+/**
+ * Loads the table, migrates it under load through the faults of a plan, and checks every validity condition. A control
+ * does the same, but only waits instead of migrating.
+ */
 public final class MigrationRun {
     static final Duration APPLY_DELAY = Duration.ofSeconds(2);
 
@@ -48,11 +53,21 @@ public final class MigrationRun {
     private final GroupMonitor monitor;
     private final ObservedFaults faults;
     private final UsageSampler usage;
+    private final PhaseTracker phases = new PhaseTracker();
     private final int earlierMigrationCount;
+    private final Optional<String> earlierMigrationId;
+    private final @Nullable Duration controlLength;
+    private volatile long controlEndNanos = Timing.NEVER;
     private volatile long statementEndNanos = Timing.NEVER;
     private volatile @Nullable String migrationFailure;
 
-    private MigrationRun(TargetGroup group, BenchSettings settings, FaultPlan plan, TableWorkload workload) {
+    private MigrationRun(
+            TargetGroup group,
+            BenchSettings settings,
+            FaultPlan plan,
+            TableWorkload workload,
+            @Nullable Duration controlLength) {
+        this.controlLength = controlLength;
         this.group = group;
         this.settings = settings;
         this.plan = plan;
@@ -61,6 +76,8 @@ public final class MigrationRun {
         this.faults = new ObservedFaults(group, settings.log());
         this.earlierMigrationCount =
                 group.findAdmin().map(GroupAdmin::countMigrations).orElse(0);
+        this.earlierMigrationId =
+                group.findAdmin().flatMap(GroupAdmin::findLatestMigration).map(GroupMigration::id);
         this.usage = new UsageSampler(group);
     }
 
@@ -69,56 +86,119 @@ public final class MigrationRun {
     }
 
     static MigrationResult runWithFaults(Supplier<TargetGroup> groups, BenchSettings settings, FaultPlan plan) {
+        return tryRun(groups, settings, plan, null)
+                .orElseThrow(() -> OperationException.ofFailure("the table was not loaded within --timeout=%ds"
+                        .formatted(settings.deadline().timeout().toSeconds())));
+    }
+
+    /**
+     * Returns nothing if the deadline expires before the table is loaded.
+     *
+     * @param controlLength the time for which a control waits instead of migrating; null migrates
+     */
+    static Optional<MigrationResult> tryRun(
+            Supplier<TargetGroup> groups, BenchSettings settings, FaultPlan plan, @Nullable Duration controlLength) {
+        if (settings.deadline().isExpired()) {
+            return Optional.empty();
+        }
         try (TargetGroup group = groups.get();
-                TableWorkload workload = settings.loadTable(group.getEndpoints())) {
-            return new MigrationRun(group, settings, plan, workload).runMigration(() -> {});
+                TableWorkload workload = Tasks.callBeforeDeadline(
+                                "load", settings.deadline(), () -> settings.loadTable(group.getEndpoints()))
+                        .orElse(null)) {
+            return workload == null
+                    ? Optional.empty()
+                    : Optional.of(
+                            new MigrationRun(group, settings, plan, workload, controlLength).runMigration(() -> {}));
         }
     }
 
     /** Migrates the loaded table of {@code workload} without faults. {@code afterWarmUp} runs under the load. */
     static MigrationResult runOnTable(
             TargetGroup group, BenchSettings settings, TableWorkload workload, Runnable afterWarmUp) {
-        return new MigrationRun(group, settings, new FaultPlan.None(), workload).runMigration(afterWarmUp);
+        return new MigrationRun(group, settings, new FaultPlan.None(), workload, null).runMigration(afterWarmUp);
     }
+
+    /**
+     * What is known when the load stops.
+     *
+     * @param migration ends when the run stopped waiting, unless {@code hasEnded}
+     * @param measured the migration with the time before it and the cool-down, as far as the deadline allowed
+     */
+    private record Observation(
+            boolean hasEnded,
+            TimeRange migration,
+            TimeRange measured,
+            NodeObservation initialPrimary,
+            Optional<Check> compactions,
+            PageCacheEvictor.@Nullable Summary eviction) {}
 
     private MigrationResult runMigration(Runnable afterWarmUp) {
         Optional<Long> initialEpoch = group.findAdmin().map(GroupAdmin::readEpoch);
+        Traffic traffic;
+        Observation observation;
+        try (PageCacheEvictor evictor = new PageCacheEvictor(group, settings.isCold());
+                Traffic started = workload.startTraffic(settings.load());
+                Tasks tasks = new Tasks()) {
+            traffic = started;
+            observation = observeMigration(traffic, tasks, evictor, afterWarmUp);
+        }
+        // An overloaded group may not answer, and its run is invalid anyway.
+        Optional<Long> promotions = initialEpoch.flatMap(epoch -> (observation.hasEnded()
+                        ? Optional.of(group.getAdmin().readEpoch())
+                        : group.getAdmin().readGroup().findEpoch())
+                .map(finalEpoch -> finalEpoch - epoch));
+        return createResult(traffic, observation, promotions.orElse(null));
+    }
+
+    private Observation observeMigration(Traffic traffic, Tasks tasks, PageCacheEvictor evictor, Runnable afterWarmUp) {
+        NodeObservation primary = monitor.waitForPrimary();
         List<NodeObservation> replicas = new ArrayList<>(monitor.getNodes());
-        replicas.remove(monitor.waitForPrimary());
+        replicas.remove(primary);
         Collections.shuffle(replicas, new SplittableRandom(settings.seed()));
         FaultPlan.Target target = new FaultPlan.Target(group, monitor, faults, replicas);
-        TimeRange migration;
-        Traffic traffic = workload.startTraffic(settings.load());
-        try (traffic;
-                Tasks tasks = new Tasks()) {
-            plan.injectInitialFaults(target);
-            usage.startSampling(tasks);
-            settings.waitForWarmUp(traffic);
-            afterWarmUp.run();
-            Timing.sleep(getBaselineLength());
-            long submitNanos = Timing.getNanos();
-            if (!plan.submitMigration(target)) {
-                tasks.start("alter-table", this::submitAlterTable);
-            }
+        Deadline deadline = settings.deadline();
+        plan.injectInitialFaults(target);
+        usage.startSampling(tasks);
+        settings.waitForWarmUp(traffic);
+        afterWarmUp.run();
+        long baselineNanos = Timing.getNanos();
+        deadline.sleepAtMost(getBaselineLength());
+        long submitNanos = Timing.getNanos();
+        if (!deadline.isExpired()) {
+            submitMigration(target, tasks, submitNanos);
             tasks.start(
-                    "progress", () -> ProgressLog.logProgress(group, traffic, settings.log(), tasks, this::detectEnd));
+                    "progress",
+                    () -> ProgressLog.logProgress(group, traffic, settings.log(), tasks, this::recordReport));
             plan.scheduleFaults(target, tasks, () -> getEndNanos() != Timing.NEVER);
-            migration = new TimeRange(submitNanos, waitForMigration());
-            traffic.waitForReplies(getMeasuredRange(migration));
         }
-        Optional<Long> promotions = initialEpoch.map(epoch -> group.getAdmin().readEpoch() - epoch);
-        return createResult(traffic, migration, promotions.orElse(null));
+        boolean hasEnded = waitForMigration();
+        TimeRange migration = hasEnded ? new TimeRange(submitNanos, getEndNanos()) : TimeRange.endNow(submitNanos);
+        long coolDownNanos =
+                hasEnded ? deadline.limitTimeout(settings.coolDown()).toNanos() : 0;
+        TimeRange measured = new TimeRange(baselineNanos, migration.endNanos() + coolDownNanos);
+        traffic.waitForReplies(measured);
+        return new Observation(hasEnded, migration, measured, primary, checkCompactions(), evictor.summarize(measured));
+    }
+
+    private void submitMigration(FaultPlan.Target target, Tasks tasks, long submitNanos) {
+        if (controlLength != null) {
+            controlEndNanos = submitNanos + controlLength.toNanos();
+        } else if (!plan.submitMigration(target)) {
+            tasks.start("alter-table", this::submitAlterTable);
+        }
+    }
+
+    private Optional<Check> checkCompactions() {
+        return group.findAdmin()
+                .flatMap(admin -> CompactionCheck.checkBacklog(monitor.getNodes().stream()
+                        .filter(node -> !node.isFaulted())
+                        .map(node -> node.getEndpoint().getName())
+                        .collect(Collectors.toMap(nodeId -> nodeId, admin::findMetrics))));
     }
 
     /** The write p99 before the migration is measured for as long as the warm-up lasted. */
     private Duration getBaselineLength() {
         return settings.warmUp();
-    }
-
-    private TimeRange getMeasuredRange(TimeRange migration) {
-        return new TimeRange(
-                migration.startNanos() - getBaselineLength().toNanos(),
-                migration.endNanos() + settings.coolDown().toNanos());
     }
 
     /** Sends the statement again if a fault has lost it before it started a migration. */
@@ -162,6 +242,13 @@ public final class MigrationRun {
         }
     }
 
+    private void recordReport(GroupMigration migration) {
+        if (!earlierMigrationId.equals(Optional.of(migration.id()))) {
+            phases.recordReports(migration.nodes(), Timing.getNanos());
+            detectEnd(migration);
+        }
+    }
+
     /** Covers the outcomes that reads do not show, in case the statement's connection was lost. */
     private void detectEnd(GroupMigration migration) {
         if (migration.state() == GroupMigration.State.COMPLETED && statementEndNanos == Timing.NEVER) {
@@ -173,79 +260,116 @@ public final class MigrationRun {
     }
 
     private long getEndNanos() {
+        if (controlLength != null) {
+            return Timing.getNanos() < controlEndNanos ? Timing.NEVER : controlEndNanos;
+        }
         return monitor.isChangeObservable() ? monitor.getMajorityMigratedNanos() : statementEndNanos;
     }
 
-    private long waitForMigration() {
-        Timing.waitUntil(
-                "a majority serves the new layout",
-                MIGRATION_TIMEOUT,
+    /** Returns whether the migration has ended before a timeout. */
+    private boolean waitForMigration() {
+        boolean hasEnded = Timing.pollUntil(
+                settings.deadline().limitTimeout(MIGRATION_TIMEOUT),
                 () -> getEndNanos() != Timing.NEVER || migrationFailure != null);
         if (migrationFailure != null) {
             throw OperationException.ofFailure(
                     "'%s' failed: %s".formatted(settings.change().getStatement(), migrationFailure));
         }
-        return getEndNanos();
+        return hasEnded;
     }
 
-    private MigrationResult createResult(Traffic traffic, TimeRange migration, @Nullable Long promotions) {
-        TimeRange measured = getMeasuredRange(migration);
+    private MigrationResult createResult(Traffic traffic, Observation observation, @Nullable Long promotions) {
+        TimeRange migration = observation.migration();
+        TimeRange measured = observation.measured();
+        Outcome outcome = !observation.hasEnded()
+                ? Outcome.TIMED_OUT
+                : controlLength == null ? Outcome.COMPLETED : Outcome.CONTROL;
         TimeRange baseline = new TimeRange(measured.startNanos(), migration.startNanos());
         TimeRange[] excluded = faults.listFailovers();
         LatencySummary writesBefore = traffic.writes().summarize(baseline);
         LatencySummary writesDuring = traffic.writes().summarize(migration, excluded);
+        LatencySummary readsDuring = traffic.reads().summarize(migration, excluded);
 
         List<Check> limits = new ArrayList<>(LoadLimits.checkLoad(traffic, monitor, measured, excluded));
+        limits.addAll(LoadLimits.checkTailLatency(writesDuring, readsDuring));
         if (settings.load().writesPerSecond() > 0) {
             limits.add(Check.requireAtMost(
                     "write_p99_ratio_to_before", writesDuring.p99Ms() / writesBefore.p99Ms(), MAX_WRITE_P99_RATIO));
-            limits.add(Check.requireAtMost(
-                    "cut_over_write_gap_ms", computeCutOverGapMillis(traffic), MAX_CUT_OVER_GAP_MILLIS));
+            if (outcome == Outcome.COMPLETED) {
+                limits.add(Check.requireAtMost(
+                        "cut_over_write_gap_ms", computeCutOverGapMillis(traffic), MAX_CUT_OVER_GAP_MILLIS));
+            }
         }
-        limits.add(
-                Check.requireAtMost("running_nodes_without_new_layout", countUnmigratedNodes(measured.endNanos()), 0));
+        if (controlLength == null) {
+            limits.add(Check.requireAtMost(
+                    "running_nodes_without_new_layout", countUnmigratedNodes(measured.endNanos()), 0));
+        }
+        observation.compactions().ifPresent(limits::add);
         limits.addAll(plan.listChecks());
         List<Check> preconditions = new ArrayList<>(List.of(LoadLimits.checkGenerator(traffic, measured, excluded)));
-        if (plan.killsPrimary()) {
+        if (plan.killsPrimary() && observation.hasEnded()) {
             long killCount = Stream.of(excluded)
                     .filter(failover -> migration.contains(failover.startNanos()))
                     .count();
             preconditions.add(Check.requireAtLeast("primary_kills_during_migration", (double) killCount, 1));
-        } else if (promotions != null) {
+        } else if (!plan.killsPrimary() && promotions != null) {
             limits.add(Check.requireAtMost("promotions", promotions.doubleValue(), 0));
         }
         limits.addAll(preconditions);
-        Correctness correctness = settings.verifyWorkload(workload, true);
+        Correctness correctness = observation.hasEnded()
+                ? settings.verifyWorkload(workload, outcome == Outcome.COMPLETED)
+                : Correctness.skipVerification(workload);
+        if (!observation.hasEnded() || settings.deadline().isExpired()) {
+            limits.add(Check.requireAtMost("timeouts", 1, 0));
+        }
         List<Check> checks = correctness.listChecks(limits);
         return new MigrationResult(
                 Check.areAllPassed(checks),
                 !Check.areAllPassed(preconditions),
+                outcome,
                 settings.rowCount(),
                 settings.seed(),
                 Timing.toSeconds(migration.getLengthNanos()),
-                Math.round(settings.rowCount() * 1e9 / migration.getLengthNanos()),
+                outcome == Outcome.COMPLETED
+                        ? Math.round(settings.rowCount() * 1e9 / migration.getLengthNanos())
+                        : null,
                 writesBefore,
                 writesDuring,
                 traffic.reads().summarize(baseline),
-                traffic.reads().summarize(migration, excluded),
-                excluded.length == 0
-                        ? null
-                        : Stream.of(excluded)
-                                .mapToDouble(failover -> traffic.writes()
-                                        .findLongestGapMillis(new TimeRange(
-                                                failover.startNanos(),
-                                                Math.min(
-                                                        measured.endNanos(),
-                                                        failover.startNanos() + MAX_FAILOVER_GAP.toNanos()))))
-                                .max()
-                                .orElseThrow(),
+                readsDuring,
+                findFailoverGapMillis(traffic, measured),
                 settings.load().standbyConnectionCount(),
                 promotions,
                 checks,
                 correctness,
                 usage.summarize(baseline, migration),
+                observation.eviction(),
+                controlLength == null ? listPhases(observation) : List.of(),
                 listEvents(migration.startNanos()),
                 TimelinePoint.computeTimeline(traffic, monitor, measured, migration.startNanos()));
+    }
+
+    private @Nullable Double findFailoverGapMillis(Traffic traffic, TimeRange measured) {
+        return Stream.of(faults.listFailovers())
+                .filter(failover -> measured.contains(failover.startNanos()))
+                .map(failover -> traffic.writes()
+                        .findLongestGapMillis(new TimeRange(
+                                failover.startNanos(),
+                                Math.min(measured.endNanos(), failover.startNanos() + MAX_FAILOVER_GAP.toNanos()))))
+                .max(Comparator.naturalOrder())
+                .orElse(null);
+    }
+
+    private List<PhaseTracker.NodePhases> listPhases(Observation observation) {
+        return group.findAdmin().isEmpty()
+                ? List.of()
+                : monitor.getNodes().stream()
+                        .map(node -> phases.summarizeNode(
+                                node.getEndpoint().getName(),
+                                node.equals(observation.initialPrimary()),
+                                observation.migration().startNanos(),
+                                node.getMigratedNanos()))
+                        .toList();
     }
 
     private int countUnmigratedNodes(long deadlineNanos) {

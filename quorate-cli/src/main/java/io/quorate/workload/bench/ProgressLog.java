@@ -14,6 +14,8 @@ import java.util.stream.Collectors;
 
 /** Logs one line a second with the state of the group's latest migration and the recent load. */
 final class ProgressLog {
+    private static final int POLLS_PER_SECOND = 4;
+
     private ProgressLog() {}
 
     /** Runs until {@code tasks} stop, and passes each state that it reads to {@code migrationListener}. */
@@ -23,12 +25,14 @@ final class ProgressLog {
             Consumer<String> log,
             Tasks tasks,
             Consumer<GroupMigration> migrationListener) {
-        while (tasks.isRunning()) {
-            Timing.sleep(Duration.ofSeconds(1));
+        for (int pollCount = 1; tasks.isRunning(); pollCount++) {
+            Timing.sleep(Duration.ofSeconds(1).dividedBy(POLLS_PER_SECOND));
             Optional<GroupMigration> migration = group.findAdmin().flatMap(GroupAdmin::findLatestMigration);
-            log.accept(TimelinePoint.formatRecentLoad(traffic)
-                    + migration.map(ProgressLog::formatMigration).orElse(""));
             migration.ifPresent(migrationListener);
+            if (pollCount % POLLS_PER_SECOND == 0) {
+                log.accept(TimelinePoint.formatRecentLoad(traffic)
+                        + migration.map(ProgressLog::formatMigration).orElse(""));
+            }
         }
     }
 

@@ -8,6 +8,7 @@ import io.quorate.workload.load.RequestSchedule;
 import io.quorate.workload.load.Traffic;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The load in one interval, for plots. Rates count the requests that completed in it, latencies those scheduled in it.
@@ -28,13 +29,18 @@ public record TimelinePoint(
 
     static List<TimelinePoint> computeTimeline(
             Traffic traffic, GroupMonitor monitor, TimeRange range, long originNanos) {
-        return range.listWindows(INTERVAL, INTERVAL).parallelStream()
-                .map(interval -> {
+        List<TimeRange> intervals = range.listWindows(INTERVAL, INTERVAL);
+        long[] writeCounts = traffic.writes().countCompletions(intervals);
+        long[] readCounts = traffic.reads().countCompletions(intervals);
+        return IntStream.range(0, intervals.size())
+                .parallel()
+                .mapToObj(index -> {
+                    TimeRange interval = intervals.get(index);
                     LatencySummary writes = traffic.writes().summarize(interval);
                     return new TimelinePoint(
                             Timing.toSeconds(interval.startNanos() - originNanos),
-                            traffic.writes().streamCompletions(interval).count() * INTERVALS_PER_SECOND,
-                            traffic.reads().streamCompletions(interval).count() * INTERVALS_PER_SECOND,
+                            writeCounts[index] * INTERVALS_PER_SECOND,
+                            readCounts[index] * INTERVALS_PER_SECOND,
                             writes.p50Ms(),
                             writes.p99Ms(),
                             writes.maxMs(),

@@ -3,6 +3,7 @@ package io.quorate.workload.bench;
 import io.quorate.workload.Tasks;
 import io.quorate.workload.TimeRange;
 import io.quorate.workload.Timing;
+import io.quorate.workload.group.MetricValues;
 import io.quorate.workload.group.NodeUsage;
 import io.quorate.workload.group.TargetGroup;
 import java.time.Duration;
@@ -10,24 +11,36 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.OptionalDouble;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Samples the resources of each node once a second, if the benchmark controls the processes. Thread-safe. */
 public final class UsageSampler {
-    /** The use of one node before and during a migration, and its peaks over the whole run. */
+    /**
+     * The use of one node before and during a migration, and its peaks over the whole run. The figures of compactions are
+     * null for a release without their metrics.
+     */
     public record Summary(
             String node,
             double coresBefore,
             double coresDuring,
             double writtenMibPerSecondBefore,
             double writtenMibPerSecondDuring,
+            DiskReads diskReadsBefore,
+            DiskReads diskReadsDuring,
             long peakResidentBytes,
-            long peakFileBytes) {
+            long peakFileBytes,
+            @Nullable Long peakPendingCompactionBytes,
+            @Nullable Long peakLevel0Files) {
         String formatText() {
-            return "%s: %.1f then %.1f cores, %.0f then %.0f MiB/s written; peak memory %d MiB, peak files %d MiB"
+            return "%s: %.1f then %.1f cores, %.0f then %.0f MiB/s written; peak memory %d MiB, peak files %d MiB%s%n    before: %s; during: %s"
                     .formatted(
                             node,
                             coresBefore,
@@ -35,12 +48,31 @@ public final class UsageSampler {
                             writtenMibPerSecondBefore,
                             writtenMibPerSecondDuring,
                             peakResidentBytes >> 20,
-                            peakFileBytes >> 20);
+                            peakFileBytes >> 20,
+                            peakPendingCompactionBytes == null
+                                    ? ""
+                                    : ", peak compaction backlog %d MiB and %d level-0 files"
+                                            .formatted(peakPendingCompactionBytes >> 20, peakLevel0Files),
+                            diskReadsBefore.formatText(),
+                            diskReadsDuring.formatText());
+        }
+    }
+
+    /** {@code metrics} is empty if the node did not answer. */
+    record Sample(NodeUsage usage, MetricValues metrics) {
+        double countRequests() {
+            return metrics.sumSeries("quorate_write_duration_seconds_count")
+                    + metrics.sumSeries("quorate_read_duration_seconds_count");
+        }
+
+        double getDeviceCounter(ToLongFunction<NodeUsage.DeviceReads> counter) {
+            NodeUsage.DeviceReads device = usage.device();
+            return device == null ? Double.NaN : (double) counter.applyAsLong(device);
         }
     }
 
     private final TargetGroup group;
-    private final Map<String, NavigableMap<Long, NodeUsage>> samplesByNode = new ConcurrentSkipListMap<>();
+    private final Map<String, NavigableMap<Long, Sample>> samplesByNode = new ConcurrentSkipListMap<>();
 
     UsageSampler(TargetGroup group) {
         this.group = group;
@@ -49,11 +81,15 @@ public final class UsageSampler {
     void startSampling(Tasks tasks) {
         group.findNodeControl()
                 .ifPresent(control -> group.getAdmin().listNodeIds().forEach(nodeId -> {
-                    NavigableMap<Long, NodeUsage> samples = new ConcurrentSkipListMap<>();
+                    NavigableMap<Long, Sample> samples = new ConcurrentSkipListMap<>();
                     samplesByNode.put(nodeId, samples);
-                    tasks.start("usage-" + nodeId, () -> {
+                    tasks.startOnPlatformThread("usage-" + nodeId, () -> {
                         while (tasks.isRunning()) {
-                            samples.put(Timing.getNanos(), control.measureUsage(nodeId));
+                            samples.put(
+                                    Timing.getNanos(),
+                                    new Sample(
+                                            control.measureUsage(nodeId),
+                                            group.getAdmin().findMetrics(nodeId).orElse(MetricValues.EMPTY)));
                             Timing.sleep(Duration.ofSeconds(1));
                         }
                     });
@@ -64,25 +100,56 @@ public final class UsageSampler {
         List<Summary> summaries = new ArrayList<>();
         samplesByNode.forEach((nodeId, samples) -> summaries.add(new Summary(
                 nodeId,
-                computeRate(samples, before, NodeUsage::cpuMillis) / 1000,
-                computeRate(samples, during, NodeUsage::cpuMillis) / 1000,
-                computeRate(samples, before, NodeUsage::writtenBytes) / (1 << 20),
-                computeRate(samples, during, NodeUsage::writtenBytes) / (1 << 20),
-                samples.values().stream()
-                        .mapToLong(NodeUsage::residentBytes)
-                        .max()
-                        .orElse(0),
-                samples.values().stream().mapToLong(NodeUsage::fileBytes).max().orElse(0))));
+                computeRate(samples, before, sample -> sample.usage().cpuMillis()) / 1000,
+                computeRate(samples, during, sample -> sample.usage().cpuMillis()) / 1000,
+                computeRate(samples, before, sample -> sample.usage().writtenBytes()) / (1 << 20),
+                computeRate(samples, during, sample -> sample.usage().writtenBytes()) / (1 << 20),
+                computeDiskReads(samples, before),
+                computeDiskReads(samples, during),
+                Objects.requireNonNullElse(
+                        findPeak(samples, sample -> sample.usage().residentBytes()), 0L),
+                Objects.requireNonNullElse(
+                        findPeak(samples, sample -> sample.usage().fileBytes()), 0L),
+                findPeak(samples, sample -> sample.metrics().sumSeries(CompactionCheck.PENDING_BYTES_METRIC)),
+                findPeak(samples, sample -> sample.metrics().sumSeries(CompactionCheck.LEVEL_0_FILES_METRIC)))));
         return summaries;
     }
 
-    /** Returns the increase of {@code counter} in a second. An interval in which the process restarted adds nothing. */
+    Map<String, DiskReads> summarizeDiskReads(TimeRange range) {
+        Map<String, DiskReads> readsByNode = new TreeMap<>();
+        samplesByNode.forEach((nodeId, samples) -> readsByNode.put(nodeId, computeDiskReads(samples, range)));
+        return readsByNode;
+    }
+
+    static DiskReads computeDiskReads(NavigableMap<Long, Sample> samples, TimeRange range) {
+        return DiskReads.computeReads(
+                computeRate(samples, range, Sample::countRequests),
+                computeRate(samples, range, sample -> sample.usage().readBytes()),
+                computeRate(samples, range, sample -> sample.getDeviceCounter(NodeUsage.DeviceReads::count)),
+                computeRate(samples, range, sample -> sample.getDeviceCounter(NodeUsage.DeviceReads::bytes)));
+    }
+
+    private static @Nullable Long findPeak(NavigableMap<Long, Sample> samples, ToDoubleFunction<Sample> gauge) {
+        OptionalDouble peak = samples.values().stream()
+                .mapToDouble(gauge)
+                .filter(Double::isFinite)
+                .max();
+        return peak.isPresent() ? Math.round(peak.getAsDouble()) : null;
+    }
+
+    /**
+     * Returns the increase of {@code counter} in a second. An interval in which the process restarted adds nothing, and a
+     * sample in which the counter is NaN is left out.
+     */
     private static double computeRate(
-            NavigableMap<Long, NodeUsage> samples, TimeRange range, ToLongFunction<NodeUsage> counter) {
-        SortedMap<Long, NodeUsage> selected = samples.subMap(range.startNanos(), range.endNanos());
-        long[] values = selected.values().stream().mapToLong(counter).toArray();
-        long increase = IntStream.range(1, values.length)
-                .mapToLong(index -> Math.max(0, values[index] - values[index - 1]))
+            NavigableMap<Long, Sample> samples, TimeRange range, ToDoubleFunction<Sample> counter) {
+        SortedMap<Long, Sample> selected = samples.subMap(range.startNanos(), range.endNanos());
+        double[] values = selected.values().stream()
+                .mapToDouble(counter)
+                .filter(Double::isFinite)
+                .toArray();
+        double increase = IntStream.range(1, values.length)
+                .mapToDouble(index -> Math.max(0, values[index] - values[index - 1]))
                 .sum();
         return values.length < 2 ? 0 : increase / Timing.toSeconds(selected.lastKey() - selected.firstKey());
     }

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** The operator commands that workloads send to one group. Thread-safe. */
 public record GroupAdmin(ClusterClient client, GroupConfig config) {
     private static final Duration TIMEOUT = Duration.ofSeconds(20);
+    private static final Duration METRICS_TIMEOUT = Duration.ofSeconds(5);
 
     /** Runs a command that a fault may cause to fail, and returns whether it reported success. */
     public static boolean tryCommand(Runnable command) {
@@ -46,6 +47,16 @@ public record GroupAdmin(ClusterClient client, GroupConfig config) {
                 .findEpoch()
                 .orElseThrow(() ->
                         OperationException.ofFailure("no node of group %s is reachable".formatted(config.name())));
+    }
+
+    /** Returns the node's metrics, or nothing if it does not answer. */
+    public Optional<MetricValues> findMetrics(String nodeId) {
+        try {
+            return Optional.of(MetricValues.parseMetrics(
+                    client.getAdminClient().scrapeMetrics(getNode(nodeId).httpAddress(), METRICS_TIMEOUT)));
+        } catch (OperationException e) {
+            return Optional.empty();
+        }
     }
 
     public NodeConfig getNode(String nodeId) {

@@ -20,6 +20,11 @@ record LocalNodeControl(LocalCluster cluster, FaultInjector injector) implements
     }
 
     @Override
+    public TableFiles.Eviction evictTableFiles(String nodeId) {
+        return TableFiles.evictFiles(cluster.getConfig().getNode(nodeId).dataDirectory());
+    }
+
+    @Override
     public NodeUsage measureUsage(String nodeId) {
         return NodeUsage.measureUsage(
                 cluster.getConfig().getNode(nodeId).dataDirectory(),

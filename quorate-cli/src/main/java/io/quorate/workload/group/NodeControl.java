@@ -12,4 +12,7 @@ public interface NodeControl {
     void eraseDisk(String nodeId);
 
     NodeUsage measureUsage(String nodeId);
+
+    /** Removes the node's table files from the page cache once, whether or not it is running. */
+    TableFiles.Eviction evictTableFiles(String nodeId);
 }

@@ -16,6 +16,12 @@ public final class NodeSupervisor implements AutoCloseable {
     static final Endpoint<Empty, Empty> START = Endpoint.ofCommand("bench/node/start", Empty.class, Empty.class);
     static final Endpoint<Empty, Empty> ERASE = Endpoint.ofCommand("bench/node/erase", Empty.class, Empty.class);
     static final Endpoint<Empty, NodeUsage> USAGE = Endpoint.ofQuery("bench/node/usage", Empty.class, NodeUsage.class);
+    static final Endpoint<Empty, Empty> CHECK_EVICTION =
+            Endpoint.ofQuery("bench/node/check-eviction", Empty.class, Empty.class);
+
+    /** A query, because it changes no data, and a command would open a TLS connection for each call. */
+    static final Endpoint<Empty, TableFiles.Eviction> EVICT =
+            Endpoint.ofQuery("bench/node/evict", Empty.class, TableFiles.Eviction.class);
 
     private final Path dataDirectory;
     private final ProcessBuilder launcher;
@@ -28,6 +34,8 @@ public final class NodeSupervisor implements AutoCloseable {
         routes.addAction(KILL, _ -> close());
         routes.addAction(START, _ -> startNode());
         routes.addAction(ERASE, _ -> eraseDisk());
+        routes.addAction(CHECK_EVICTION, _ -> TableFiles.requireEvictable(dataDirectory.resolve("tables")));
+        routes.addEndpoint(EVICT, _ -> TableFiles.evictFiles(dataDirectory));
         routes.addEndpoint(
                 USAGE, _ -> NodeUsage.measureUsage(dataDirectory, findProcess().map(Process::toHandle)));
     }

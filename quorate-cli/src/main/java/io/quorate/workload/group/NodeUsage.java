@@ -1,55 +1,69 @@
 package io.quorate.workload.group;
 
-import io.quorate.base.OperationException;
-import io.quorate.platform.SpaceReserve;
-import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The resources that a node uses. The figures of the process are 0 while it is down, and restart with it.
+ * The resources that a node uses. The figures of its process, with any children, are 0 while it is down, and restart with it.
  *
  * @param fileBytes the size of the data directory without the log and the space reserve, in which hard links count once
+ * @param readBytes what the process has read past the page cache
+ * @param device null if the data directory is on no block device
  */
-public record NodeUsage(long fileBytes, long residentBytes, long cpuMillis, long writtenBytes) {
+public record NodeUsage(
+        long fileBytes,
+        long residentBytes,
+        long cpuMillis,
+        long writtenBytes,
+        long readBytes,
+        @Nullable DeviceReads device) {
+    /** The reads that a block device has completed for all processes. Linux does not count them for each. */
+    public record DeviceReads(long count, long bytes) {}
+
+    private static final int SECTOR_BYTES = 512;
+
     static NodeUsage measureUsage(Path dataDirectory, Optional<ProcessHandle> process) {
-        Map<Object, Long> sizesByInode = new HashMap<>();
-        collectFileSizes(dataDirectory.toFile(), dataDirectory.resolve("log").toFile(), sizesByInode);
+        List<ProcessHandle> processes = process.stream()
+                .flatMap(handle -> Stream.concat(Stream.of(handle), handle.descendants()))
+                .toList();
         return new NodeUsage(
-                sizesByInode.values().stream().mapToLong(Long::longValue).sum(),
-                process.map(handle -> readCounter(handle, "status", "VmRSS") * 1024)
-                        .orElse(0L),
-                process.flatMap(handle -> handle.info().totalCpuDuration())
-                        .orElse(Duration.ZERO)
-                        .toMillis(),
-                process.map(handle -> readCounter(handle, "io", "write_bytes")).orElse(0L));
+                TableFiles.measureBytes(dataDirectory),
+                sumCounter(processes, "status", "VmRSS") * 1024,
+                processes.stream()
+                        .flatMap(handle -> handle.info().totalCpuDuration().stream())
+                        .mapToLong(Duration::toMillis)
+                        .sum(),
+                sumCounter(processes, "io", "write_bytes"),
+                sumCounter(processes, "io", "read_bytes"),
+                findDeviceReads(dataDirectory.resolve("tables")));
     }
 
-    private static void collectFileSizes(File file, File excluded, Map<Object, Long> sizesByInode) {
-        File[] children = file.listFiles(
-                child -> !child.equals(excluded) && !child.getName().equals(SpaceReserve.FILE_NAME));
-        if (children != null) {
-            Stream.of(children).forEach(child -> collectFileSizes(child, excluded, sizesByInode));
-            return;
-        }
+    private static @Nullable DeviceReads findDeviceReads(Path directory) {
         try {
-            BasicFileAttributes attributes = Files.readAttributes(file.toPath(), BasicFileAttributes.class);
-            sizesByInode.put(attributes.fileKey(), attributes.size());
-        } catch (NoSuchFileException _) {
-            // The node has deleted the file since it was listed.
-        } catch (IOException e) {
-            throw OperationException.ofFailure("cannot measure " + file, e);
+            long device = (Long) Files.getAttribute(directory, "unix:dev");
+            // The kernel's encoding: bits 8 to 19 are the major number, and the others the minor one.
+            String name = (device >> 8 & 0xfff) + ":" + ((device & 0xff) | (device >> 12 & 0xfff00));
+            String[] fields = Files.readString(Path.of("/sys/dev/block", name, "stat"))
+                    .strip()
+                    .split("\\s+", -1);
+            return new DeviceReads(Long.parseLong(fields[0]), Long.parseLong(fields[2]) * SECTOR_BYTES);
+        } catch (IOException _) {
+            return null;
         }
+    }
+
+    private static long sumCounter(List<ProcessHandle> processes, String fileName, String counterName) {
+        return processes.stream()
+                .mapToLong(process -> readCounter(process, fileName, counterName))
+                .sum();
     }
 
     private static long readCounter(ProcessHandle process, String fileName, String counterName) {

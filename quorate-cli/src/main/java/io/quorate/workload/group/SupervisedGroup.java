@@ -26,14 +26,21 @@ public final class SupervisedGroup implements TargetGroup, NodeControl {
         this.supervisorAddresses = supervisorAddresses;
     }
 
-    /** Erases every node and creates the group again, so that no run depends on an earlier one. */
+    /**
+     * Erases every node and creates the group again, so that no run depends on an earlier one.
+     *
+     * @param isCold whether the run will call {@link #evictTableFiles}
+     */
     public static SupervisedGroup recreateGroup(
-            RunningGroup group, Function<ProcessConfig, Address> supervisorAddresses) {
+            RunningGroup group, Function<ProcessConfig, Address> supervisorAddresses, boolean isCold) {
         SupervisedGroup supervised = new SupervisedGroup(group, supervisorAddresses);
         GroupAdmin admin = group.getAdmin();
         List<String> nodeIds = admin.listNodeIds();
         // Nothing is erased unless every supervisor answers.
         Parallel.mapAll(nodeIds, supervised::measureUsage);
+        if (isCold) {
+            nodeIds.forEach(nodeId -> supervised.callSupervisor(nodeId, NodeSupervisor.CHECK_EVICTION));
+        }
         Parallel.runAll(nodeIds, nodeIds.size(), supervised::eraseDisk);
         Parallel.runAll(nodeIds, nodeIds.size(), supervised::startNode);
         Timing.waitUntil(
@@ -77,6 +84,11 @@ public final class SupervisedGroup implements TargetGroup, NodeControl {
     @Override
     public NodeUsage measureUsage(String nodeId) {
         return callSupervisor(nodeId, NodeSupervisor.USAGE);
+    }
+
+    @Override
+    public TableFiles.Eviction evictTableFiles(String nodeId) {
+        return callSupervisor(nodeId, NodeSupervisor.EVICT);
     }
 
     private <R> R callSupervisor(String nodeId, Endpoint<Empty, R> endpoint) {

@@ -1,7 +1,9 @@
 package io.quorate.workload.group;
 
+import io.quorate.base.ByteSize;
 import io.quorate.base.OperationException;
 import io.quorate.base.Parallel;
+import io.quorate.cluster.ClusterFile;
 import io.quorate.cluster.MemoryProfile;
 import io.quorate.cluster.ProcessConfig;
 import io.quorate.cluster.local.LaunchOptions;
@@ -29,11 +31,13 @@ public final class TemporaryGroup implements TargetGroup {
     /**
      * How the group is started.
      *
+     * @param nodeMemory null derives it from the machine
      * @param logDirectory receives a copy of each process's log when the group is closed
      */
     public record Options(
             Path parentDirectory,
             MemoryProfile memoryProfile,
+            @Nullable ByteSize nodeMemory,
             boolean throughRouter,
             boolean withCoordinator,
             LaunchOptions launchOptions,
@@ -54,7 +58,8 @@ public final class TemporaryGroup implements TargetGroup {
                 options.memoryProfile(),
                 ports.getLayout());
         this.logDirectory = options.logDirectory();
-        this.cluster = LocalCluster.create(directory, topology, options.launchOptions());
+        ClusterFile.write(topology.createConfig(directory).withNodeMemory(options.nodeMemory()));
+        this.cluster = LocalCluster.open(directory, options.launchOptions());
         this.group = new RunningGroup(
                 cluster.getConfig(),
                 cluster.getConfig().groups().getFirst(),

@@ -4,6 +4,8 @@ import io.quorate.workload.PagedLongArray;
 import io.quorate.workload.TimeRange;
 import io.quorate.workload.Timing;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -87,6 +89,22 @@ public final class RequestSchedule {
                         countRequestsBefore(range.endNanos()))
                 .mapToLong(completionNanos::get)
                 .filter(nanos -> nanos != 0 && range.contains(nanos));
+    }
+
+    /** Counts the completions in each of {@code intervals}, which are sorted and equally long, in one pass. */
+    public long[] countCompletions(List<TimeRange> intervals) {
+        long[] starts = intervals.stream().mapToLong(TimeRange::startNanos).toArray();
+        long[] counts = new long[starts.length];
+        streamCompletions(new TimeRange(starts[0], intervals.getLast().endNanos()))
+                .forEach(nanos -> {
+                    int result = Arrays.binarySearch(starts, nanos);
+                    for (int index = result >= 0 ? result : -result - 2;
+                            index >= 0 && intervals.get(index).contains(nanos);
+                            index--) {
+                        counts[index]++;
+                    }
+                });
+        return counts;
     }
 
     /** Returns the longest part of {@code range} in which no request completed. */

@@ -3,6 +3,8 @@ package io.quorate.workload.load;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.workload.TimeRange;
+import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class RequestScheduleTest {
@@ -23,6 +25,21 @@ class RequestScheduleTest {
         assertThat(schedule.summarize(firstSecond).p99Ms()).isBetween(90.0, 92.0);
         assertThat(schedule.summarize(firstSecond, stall).maxMs()).isBetween(1.0, 1.01);
         assertThat(schedule.findLongestGapMillis(firstSecond)).isBetween(100.0, 101.0);
+    }
+
+    @Test
+    void countsCompletionsOfOverlappingIntervalsInOnePass() {
+        for (int request = 0; request < 1000; request++) {
+            schedule.recordCompletion(request, schedule.getScheduledNanos(request) + request % 300 * MILLISECOND + 1);
+        }
+        List<TimeRange> intervals = createRange(100, 1000).listWindows(Duration.ofMillis(250), Duration.ofMillis(250));
+
+        assertThat(schedule.countCompletions(intervals))
+                .doesNotContain(0)
+                .containsExactly(intervals.stream()
+                        .mapToLong(
+                                interval -> schedule.streamCompletions(interval).count())
+                        .toArray());
     }
 
     @Test

@@ -15,6 +15,7 @@ import io.quorate.cluster.LibraryPreloader;
 import io.quorate.cluster.security.AdminTokens;
 import io.quorate.cluster.security.Credentials;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Optional;
 import tools.jackson.core.JacksonException;
@@ -22,6 +23,8 @@ import tools.jackson.core.JacksonException;
 /** Calls the admin API of single processes. Thread-safe; calls block, so use virtual threads for many at once. */
 public final class AdminClient implements AutoCloseable {
     private static final Duration MAX_INITIALIZATION_TIME = Duration.ofSeconds(5);
+
+    private static final Endpoint<Empty, String> METRICS = new Endpoint<>("/metrics", true, Empty.class, String.class);
 
     private final AdminTokens tokens;
     private final HttpTransport transport;
@@ -92,6 +95,11 @@ public final class AdminClient implements AutoCloseable {
         return !responseReceived && !initializationDeadline.isExpired();
     }
 
+    /** Returns the metrics of the process at {@code address} in Prometheus's text format. */
+    public String scrapeMetrics(Address address, Duration timeout) {
+        return call(address, METRICS, Empty.INSTANCE, timeout);
+    }
+
     /** Returns the status of the node at {@code address}, or nothing if it does not answer within {@code timeout}. */
     public Optional<NodeStatus> findStatus(Address address, Duration timeout) {
         try {
@@ -123,7 +131,9 @@ public final class AdminClient implements AutoCloseable {
     private static <R> R decodeResponse(Address address, Endpoint<?, R> endpoint, HttpTransport.Response response) {
         try {
             if (response.status() == 200) {
-                return Json.MAPPER.readValue(response.body(), endpoint.responseType());
+                return endpoint.equals(METRICS)
+                        ? endpoint.responseType().cast(new String(response.body(), StandardCharsets.UTF_8))
+                        : Json.MAPPER.readValue(response.body(), endpoint.responseType());
             }
             ErrorResponse error = Json.MAPPER.readValue(response.body(), ErrorResponse.class);
             throw new OperationException(error.kind(), error.error());

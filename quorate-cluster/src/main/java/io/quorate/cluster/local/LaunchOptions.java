@@ -3,14 +3,25 @@ package io.quorate.cluster.local;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How a {@link LocalCluster} starts its processes.
  *
  * @param detached whether each process has its own session, so that it outlives the terminal
  * @param extraJvmOptions appended to {@link JvmOptions}
+ * @param launcher the {@code quorate} command of another release, which chooses its own class path and JVM options
  */
-public record LaunchOptions(boolean faultInjection, boolean detached, String classPath, List<String> extraJvmOptions) {
+public record LaunchOptions(
+        boolean faultInjection,
+        boolean detached,
+        String classPath,
+        List<String> extraJvmOptions,
+        @Nullable Path launcher) {
+    public LaunchOptions(boolean faultInjection, boolean detached, String classPath, List<String> extraJvmOptions) {
+        this(faultInjection, detached, classPath, extraJvmOptions, null);
+    }
+
     /** Returns the options of a temporary cluster: fault injection is enabled, and Ctrl-C reaches every process. */
     public static LaunchOptions forTemporaryCluster() {
         return new LaunchOptions(true, false, Installation.getClassPath(), List.of());
@@ -18,6 +29,10 @@ public record LaunchOptions(boolean faultInjection, boolean detached, String cla
 
     public static LaunchOptions forDetachedCluster(boolean faultInjection) {
         return new LaunchOptions(faultInjection, true, Installation.getClassPath(), List.of());
+    }
+
+    public LaunchOptions withLauncher(@Nullable Path newLauncher) {
+        return new LaunchOptions(faultInjection, detached, classPath, extraJvmOptions, newLauncher);
     }
 
     /** Returns the command line that runs {@code quorate ARGUMENTS} in a new JVM. */

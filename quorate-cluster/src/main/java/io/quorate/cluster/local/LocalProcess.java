@@ -64,7 +64,9 @@ public final class LocalProcess {
                     .redirectErrorStream(true)
                     .redirectOutput(
                             ProcessBuilder.Redirect.appendTo(getLogFile().toFile()));
-            builder.environment().putAll(JvmOptions.listEnvironment(config, cluster));
+            if (options.launcher() == null) {
+                builder.environment().putAll(JvmOptions.listEnvironment(config, cluster));
+            }
             Files.writeString(getPidFile(), builder.start().pid() + "\n");
         } catch (IOException e) {
             throw OperationException.ofFailure("cannot start " + config.id(), e);
@@ -157,9 +159,12 @@ public final class LocalProcess {
         return "-Dquorate.process=" + directory;
     }
 
-    private List<String> buildCommand() {
-        List<String> jvmOptions = new ArrayList<>(JvmOptions.listOptions(config, cluster));
-        jvmOptions.addFirst(getIdentifyingOption());
+    /** A launcher passes its arguments on, so they identify the process both before and after its exec of the JVM. */
+    private String getIdentifyingText() {
+        return options.launcher() == null ? getIdentifyingOption() + " " : " " + String.join(" ", listArguments());
+    }
+
+    private List<String> listArguments() {
         List<String> arguments = new ArrayList<>(List.of(
                 config.getKind(),
                 "run",
@@ -169,7 +174,20 @@ public final class LocalProcess {
         if (options.faultInjection() && config instanceof NodeConfig) {
             arguments.add("--enable-fault-injection");
         }
-        List<String> command = options.buildCommand(jvmOptions, arguments);
+        return arguments;
+    }
+
+    private List<String> buildCommand() {
+        Path launcher = options.launcher();
+        List<String> command;
+        if (launcher == null) {
+            List<String> jvmOptions = new ArrayList<>(JvmOptions.listOptions(config, cluster));
+            jvmOptions.addFirst(getIdentifyingOption());
+            command = options.buildCommand(jvmOptions, listArguments());
+        } else {
+            command = listArguments();
+            command.addFirst(launcher.toAbsolutePath().toString());
+        }
         if (options.detached() && Files.isExecutable(SETSID)) {
             command.addFirst(SETSID.toString());
         }
@@ -182,7 +200,7 @@ public final class LocalProcess {
         while (!hasExited(handle) && !deadline.isExpired()) {
             Optional<String> commandLine = handle.info().commandLine().filter(line -> !line.isEmpty());
             if (commandLine.isPresent()) {
-                return commandLine.get().contains(getIdentifyingOption() + " ");
+                return commandLine.get().contains(getIdentifyingText());
             }
             deadline.sleepAtMost(POLL_INTERVAL);
         }

@@ -2,14 +2,31 @@ package io.quorate.node.admin;
 
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.Labels;
+import io.quorate.cluster.NodeConfig;
 import io.quorate.cluster.admin.NodeStatus;
 import io.quorate.cluster.http.GaugeSet;
+import io.quorate.store.CompactionBacklog;
+import io.quorate.store.Store;
 import java.util.List;
 import java.util.function.Supplier;
 
-/** Exports a node's status as Prometheus gauges. */
+/** Exports a node's status and compaction backlog as Prometheus gauges. */
 final class NodeMetrics {
     private NodeMetrics() {}
+
+    static void registerCompactionGauges(PrometheusRegistry registry, NodeConfig node, Store store) {
+        registry.register(new GaugeSet<CompactionBacklog>(
+                        () -> List.of(store.measureCompactionBacklog()),
+                        _ -> Labels.of("group", node.group(), "node", node.id()))
+                .addGauge(
+                        "quorate_compaction_pending_bytes",
+                        "The estimated bytes that compactions have yet to rewrite",
+                        CompactionBacklog::pendingBytes)
+                .addGauge(
+                        "quorate_compaction_level0_files",
+                        "The most uncompacted files of any index; writes to it are delayed from 40",
+                        CompactionBacklog::level0FileCount));
+    }
 
     static void registerGauges(PrometheusRegistry registry, Supplier<NodeStatus> readStatus) {
         registry.register(new GaugeSet<NodeStatus>(
