@@ -347,6 +347,7 @@ public final class Node implements AutoCloseable {
 
     private void startAdminServer(HttpRoutes routes, CheckService checks, AdminService.Dependencies dependencies) {
         AdminService.registerRoutes(routes, registry, dependencies);
+        routes.addEndpoint(NodeApi.WRITE_PHASES, _ -> traffic.getWriteTracer().readPhases());
         RecoveryEndpoints.registerRoutes(routes, options.getGroup(), driver.getReplica(), snapshotServer, checks);
         resources.register(HttpServer.start(options.config().httpAddress(), tls, routes));
     }

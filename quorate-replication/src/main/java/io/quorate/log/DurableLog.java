@@ -121,6 +121,10 @@ public final class DurableLog implements LogStorage, RetainedLog, AutoCloseable 
         readableIndex = Math.min(commitIndex, durableIndex);
     }
 
+    public long getDurableIndex() {
+        return durableIndex;
+    }
+
     private void setDurableIndex(long index) {
         durableIndex = index;
         readableIndex = Math.min(commitIndex, durableIndex);

@@ -3,6 +3,8 @@ package io.quorate.transaction;
 import io.quorate.base.ErrorCode;
 import io.quorate.base.Futures;
 import io.quorate.base.SqlException;
+import io.quorate.base.WritePhase;
+import io.quorate.base.WriteTrace;
 import io.quorate.commit.CommitService;
 import io.quorate.language.runtime.ExecutionControl;
 import io.quorate.language.runtime.MemoryAccount;
@@ -50,17 +52,27 @@ public final class Transaction {
 
         private final Executor executor;
 
-        Commit(Executor executor) {
+        private final WriteTrace trace;
+
+        Commit(Executor executor, WriteTrace trace) {
             this.executor = executor;
+            this.trace = trace;
+        }
+
+        @Override
+        public WriteTrace getTrace() {
+            return trace;
         }
 
         @Override
         public void acknowledgeEarly() {
+            trace.replacePhase(WritePhase.APPLY, WritePhase.QUEUE);
             runOnExecutor(() -> pending.acknowledged.complete(null));
         }
 
         @Override
         public void complete(@Nullable SqlException error) {
+            trace.replacePhase(WritePhase.APPLY, WritePhase.QUEUE);
             runOnExecutor(() -> {
                 finishCommit(pending, error);
                 Futures.completeFuture(pending.acknowledged, error);
@@ -352,7 +364,10 @@ public final class Transaction {
             rollback();
             throw e;
         }
-        Commit commit = new Commit(executor);
+        WriteTrace trace = requester.control().getTrace();
+        trace.markAsWrite();
+        trace.enterPhase(WritePhase.BATCH);
+        Commit commit = new Commit(executor, trace);
         // Started before the submission, so that a step-down either refuses the entry or ends the timer.
         CompletableFuture<Boolean> timer = startReplyTimer(commit);
         // The monitor keeps finishCommit from running before the release when a worker thread commits.
@@ -368,7 +383,10 @@ public final class Transaction {
             return commit.pending.acknowledged;
         }
         // Only the session waits: the entry, its locks and the transactions that depend on it do not.
-        return commit.pending.acknowledged.thenCompose(_ -> timer.thenRunAsync(() -> {}, executor));
+        return commit.pending.acknowledged.thenCompose(_ -> {
+            trace.enterPhase(WritePhase.APPLY);
+            return timer.thenRunAsync(() -> {}, executor);
+        });
     }
 
     /** Returns null unless a build of one of the transaction's tables slows this session. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.base.Futures;
 import io.quorate.base.SqlException;
+import io.quorate.base.WriteTrace;
 import io.quorate.language.runtime.Role;
 import io.quorate.language.runtime.SessionOptions;
 import io.quorate.schema.value.Binary;
@@ -50,11 +51,16 @@ public final class TestSession {
 
     private final Executor eventLoop;
     private final Session session;
+    private volatile WriteTrace trace = WriteTrace.DISABLED;
 
     TestSession(SqlEngine engine, long connectionId, Role role, Executor eventLoop) {
         this.eventLoop = eventLoop;
         session = engine.openSession(
                 new SessionOptions(connectionId, role.name(), "localhost", role, false, eventLoop, this::close));
+    }
+
+    void setTrace(WriteTrace nextTrace) {
+        trace = nextTrace;
     }
 
     /** Runs statements that must succeed. */
@@ -108,6 +114,11 @@ public final class TestSession {
         private final CompletableFuture<Reply> reply = new CompletableFuture<>();
         private final List<String> rows = new ArrayList<>();
         private List<ResultColumn> columns = List.of();
+
+        @Override
+        public WriteTrace getTrace() {
+            return trace;
+        }
 
         @Override
         public void beginResultSet(List<ResultColumn> resultColumns) {

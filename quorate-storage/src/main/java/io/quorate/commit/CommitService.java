@@ -2,6 +2,7 @@ package io.quorate.commit;
 
 import io.quorate.base.Futures;
 import io.quorate.base.SqlException;
+import io.quorate.base.WriteTrace;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,11 @@ public interface CommitService {
          * has stepped down and cannot apply the entry in time.
          */
         default void acknowledgeEarly() {}
+
+        /** Returns the trace that follows a write entry from its append to its commit. */
+        default WriteTrace getTrace() {
+            return WriteTrace.DISABLED;
+        }
     }
 
     /** Starts {@code request} and returns a future of the outcome that its callback receives. */

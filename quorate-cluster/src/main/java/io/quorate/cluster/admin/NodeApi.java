@@ -10,6 +10,9 @@ public final class NodeApi {
 
     public static final Endpoint<Empty, EventList> EVENTS = Endpoint.ofQuery("events", Empty.class, EventList.class);
 
+    public static final Endpoint<Empty, WritePhases> WRITE_PHASES =
+            Endpoint.ofQuery("write-phases", Empty.class, WritePhases.class);
+
     /** Sent to one member of a new group, which contacts the others. */
     public static final Endpoint<CreateGroupRequest, Empty> CREATE_GROUP =
             Endpoint.ofCommand("group/create", CreateGroupRequest.class, Empty.class);
@@ -49,6 +52,9 @@ public final class NodeApi {
      * Limits the disk space that the node's migrations see; a negative value means that the log's reserve is in use.
      */
     public record LimitDiskRequest(long availableBytes) {}
+
+    /** The writes that a node has traced since its start. {@code instanceId} changes with each start. */
+    public record WritePhases(long instanceId, WritePhaseHistogram histogram) {}
 
     public record ResetResult(int connectionCount) {}
 

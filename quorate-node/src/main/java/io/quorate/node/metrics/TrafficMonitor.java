@@ -4,7 +4,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.quorate.cluster.admin.NodeStatus;
 
 /**
- * The rates and latencies of this node's reads and writes. Recording is wait-free and may be called from any thread.
+ * The rates and latencies of this node's reads and writes. Recording may be called from any thread.
  */
 public final class TrafficMonitor {
     private static final int BUSY_REQUESTS_PER_SECOND = 5_000;
@@ -12,12 +12,18 @@ public final class TrafficMonitor {
 
     private final LatencyRecorder writes;
     private final LatencyRecorder reads;
+    private final WriteTracer writeTracer = new WriteTracer(new SystemClocks());
 
     public TrafficMonitor(PrometheusRegistry registry) {
         writes = new LatencyRecorder("quorate_write_duration_seconds", "The latency of writes");
         reads = new LatencyRecorder("quorate_read_duration_seconds", "The latency of reads");
         registry.register(writes);
         registry.register(reads);
+        registry.register(writeTracer);
+    }
+
+    public WriteTracer getWriteTracer() {
+        return writeTracer;
     }
 
     public void recordWrite(long latencyNanos) {

@@ -82,6 +82,7 @@ final class CommitPipeline implements CommitService {
     private final Queue<WaitingRead> unconfirmedReads = new ArrayDeque<>();
     private final Queue<WaitingRead> confirmedReads = new ArrayDeque<>();
     private final Queue<WaitingRead> switchoverReads = new ArrayDeque<>();
+    private final UncommittedTraces traces = new UncommittedTraces();
     private final Queue<Request> deferredWrites = new ArrayDeque<>();
     private BooleanSupplier isLogBacklogFull = () -> false;
     private long lastAppendedIndex;
@@ -198,6 +199,10 @@ final class CommitPipeline implements CommitService {
                     "Node %s serves no reads until it has caught up with a primary after its start, an absence or 30 s of lag; use another node"
                             .formatted(state.getNodeId()));
         }
+    }
+
+    UncommittedTraces getTraces() {
+        return traces;
     }
 
     WriteAdmission getAdmission() {
@@ -318,6 +323,7 @@ final class CommitPipeline implements CommitService {
             unconfirmedReads.add(new WaitingRead(result, request));
         } else {
             lastAppendedIndex = result;
+            traces.recordAppend(result, request.callback().getTrace());
             replies.addCommit(result, nowNanos, payload, request.callback());
         }
     }
@@ -391,6 +397,7 @@ final class CommitPipeline implements CommitService {
         if (!isPrimary) {
             // Another primary may replace the entries, so apply may never reach their indexes.
             admission.recordApply(Long.MAX_VALUE, false);
+            traces.discardTraces();
             replies.handleStepDown(feeder.getCommitIndex(), "the primary stepped down (" + cause + ")");
             if (isDraining) {
                 unconfirmedReads.stream().filter(WaitingRead::isQuery).forEach(switchoverReads::add);

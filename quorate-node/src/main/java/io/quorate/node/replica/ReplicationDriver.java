@@ -323,6 +323,7 @@ public final class ReplicationDriver implements AutoCloseable {
         @Override
         public void onCommitIndexAdvanced(long commitIndex) {
             log.setCommitIndex(commitIndex);
+            commits.getTraces().recordCommit(commitIndex);
             feeder.advanceCommitIndex(commitIndex);
         }
 
@@ -410,6 +411,7 @@ public final class ReplicationDriver implements AutoCloseable {
     private final class DiskInputs implements LogListener {
         @Override
         public void onSynced(long sequence) {
+            commits.getTraces().recordSync(log.getDurableIndex());
             protocol.onSynced(sequence);
         }
 

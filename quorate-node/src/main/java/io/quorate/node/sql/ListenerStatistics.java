@@ -3,6 +3,8 @@ package io.quorate.node.sql;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.quorate.base.WriteTrace;
+import io.quorate.commit.CommitService;
 import io.quorate.mysql.server.ListenerLimits;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -50,7 +52,15 @@ final class ListenerStatistics {
         }
     }
 
-    void recordWrite(long startNanos) {
+    /** A replica runs no writes, so it traces nothing. */
+    WriteTrace startTrace() {
+        return backend.commits().getWritableEpoch() == CommitService.NO_EPOCH
+                ? WriteTrace.DISABLED
+                : backend.traffic().getWriteTracer().startTrace();
+    }
+
+    void recordWrite(long startNanos, WriteTrace trace) {
+        backend.traffic().getWriteTracer().recordTrace(trace);
         if (ThreadLocalRandom.current().nextInt(WRITES_PER_PACER_SAMPLE) == 0) {
             long nowNanos = System.nanoTime();
             backend.pacer().recordWriteLatency(nowNanos - startNanos, nowNanos);

@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import io.quorate.base.ErrorCode;
 import io.quorate.base.Futures;
 import io.quorate.base.SqlException;
+import io.quorate.base.WriteTrace;
 import io.quorate.language.runtime.MemoryAccount;
 import io.quorate.mysql.PacketWriter;
 import io.quorate.mysql.Responses;
@@ -178,12 +179,18 @@ final class ResponseWriter {
 
     private final class Sink implements ResultSink {
         private final @Nullable ServerStatement statement;
+        private final WriteTrace trace = statistics.startTrace();
         private ResultSetEncoder encoder = ResultShape.EMPTY.encoder();
         private CompletableFuture<@Nullable Void> writability = Futures.COMPLETED;
         private boolean inline;
 
         Sink(@Nullable ServerStatement statement) {
             this.statement = statement;
+        }
+
+        @Override
+        public WriteTrace getTrace() {
+            return trace;
         }
 
         @Override
@@ -252,7 +259,7 @@ final class ResponseWriter {
 
         @Override
         public void completeUpdate(UpdateResult result) {
-            statistics.recordWrite(commandStartNanos);
+            statistics.recordWrite(commandStartNanos, trace);
             closeCursor();
             sendOk(result);
         }

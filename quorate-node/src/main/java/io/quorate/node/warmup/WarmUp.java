@@ -1,8 +1,11 @@
 package io.quorate.node.warmup;
 
 import io.quorate.base.SqlException;
+import io.quorate.base.WriteTrace;
 import io.quorate.language.runtime.Role;
 import io.quorate.language.runtime.SessionOptions;
+import io.quorate.node.metrics.SystemClocks;
+import io.quorate.node.metrics.WriteTracer;
 import io.quorate.platform.Directories;
 import io.quorate.schema.value.Text;
 import io.quorate.sql.api.PreparedStatement;
@@ -190,6 +193,14 @@ public final class WarmUp {
     }
 
     private final class CountingSink implements ResultSink {
+        private final WriteTracer tracer = new WriteTracer(new SystemClocks());
+
+        /** Without traces, the first one of a new primary would discard compiled code. */
+        @Override
+        public WriteTrace getTrace() {
+            return tracer.startTrace();
+        }
+
         @Override
         public void beginResultSet(List<ResultColumn> columns) {}
 

@@ -4,6 +4,8 @@ import static io.quorate.base.Futures.joinFuture;
 
 import io.quorate.base.ErrorCode;
 import io.quorate.base.SqlException;
+import io.quorate.base.WritePhase;
+import io.quorate.base.WriteTrace;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
@@ -21,6 +23,7 @@ public final class ExecutionControl {
     private static final int MAX_INLINE_WORK = 600;
 
     private final Consumer<Boolean> activityListener;
+    private final WriteTrace trace;
     private volatile boolean cancelled;
     private volatile boolean inTimedWait;
     private volatile boolean killed;
@@ -42,7 +45,16 @@ public final class ExecutionControl {
 
     /** {@code activityListener} gets false before each blocking wait, and true after it. */
     public ExecutionControl(Consumer<Boolean> activityListener) {
+        this(activityListener, WriteTrace.DISABLED);
+    }
+
+    public ExecutionControl(Consumer<Boolean> activityListener, WriteTrace trace) {
         this.activityListener = activityListener;
+        this.trace = trace;
+    }
+
+    public WriteTrace getTrace() {
+        return trace;
     }
 
     /**
@@ -154,10 +166,12 @@ public final class ExecutionControl {
         }
         requireWorker();
         inTimedWait = maxWaitNanos != Long.MAX_VALUE;
+        trace.enterPhase(WritePhase.LOCK);
         try {
             return parkUntilDone(future, maxWaitNanos, Long.MAX_VALUE, () -> {});
         } finally {
             inTimedWait = false;
+            trace.enterPhase(WritePhase.EXECUTION);
         }
     }
 

@@ -1,6 +1,7 @@
 package io.quorate.sql.api;
 
 import io.quorate.base.SqlException;
+import io.quorate.base.WriteTrace;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,11 @@ import org.jspecify.annotations.Nullable;
  * thread. No call blocks.
  */
 public interface ResultSink {
+    /** Returns the trace of the statement's phases. Called once, when the statement starts. */
+    default WriteTrace getTrace() {
+        return WriteTrace.DISABLED;
+    }
+
     void beginResultSet(List<ResultColumn> columns);
 
     /** Consumes one row, or throws {@code SqlException} to abort the statement. The sink may retain the array. */

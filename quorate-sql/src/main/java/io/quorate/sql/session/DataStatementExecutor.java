@@ -147,6 +147,7 @@ record DataStatementExecutor(StatementRunner runner, Execution execution) {
                 if (execution.getCommitTag() != null && !transactions.isMultiStatement()) {
                     execution.effects.refuseStateChanges();
                 }
+                execution.control.getTrace().markAsWrite();
                 result = write.executeWrite(execution);
                 checkLayouts();
                 if (transaction.isLarge() && !transactions.isMultiStatement()) {

@@ -166,6 +166,8 @@ final class Execution implements ExecutionContext, StatementContext {
 
     /** Commits the open transaction before this statement, under the sequence number that precedes its own. */
     void commitImplicitly() {
+        // The statement continues after this commit, for hours if it is a migration.
+        control.getTrace().finishTrace();
         boolean mayHaveWrites = session.transactions.holdsRowLocks();
         if (mayHaveWrites) {
             control.requireWorker();

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.quorate.base.ErrorCode;
 import io.quorate.base.Futures;
 import io.quorate.base.SqlException;
+import io.quorate.base.WritePhase;
 import io.quorate.commit.CommitService;
 import io.quorate.commit.CommitTag;
 import io.quorate.language.runtime.ExecutionControl;
@@ -62,7 +63,7 @@ final class StatementRunner {
         this.commitTag = commitTag;
         this.sink = sink;
         this.preparation = preparation;
-        control = new ExecutionControl(sink::reportActivity);
+        control = new ExecutionControl(sink::reportActivity, sink.getTrace());
         memory = new StatementMemory(
                 session.services.admission, control, session::holdsLocks, sink::reportHighMemoryUsage);
         results = new ResultBuffer(sink, control, memory, session.options.closeConnection());
@@ -88,6 +89,7 @@ final class StatementRunner {
                 Outcome outcome = runAttempt();
                 if (outcome != null) {
                     control.releaseSlot();
+                    control.getTrace().replacePhase(WritePhase.EXECUTION, WritePhase.REPLICATION);
                     runOnEventLoop(outcome.barrier(), () -> sendReply(outcome));
                     return;
                 }
@@ -103,11 +105,18 @@ final class StatementRunner {
                 }
                 if (!condition.isDone()) {
                     control.releaseSlot();
-                    runOnEventLoop(condition, control.isOnWorker() ? this::moveToWorker : this::runAttempts);
+                    boolean isUnconfirmed = readConfirmation != null && !readConfirmation.isDone();
+                    control.getTrace().enterPhase(isUnconfirmed ? WritePhase.REPLICATION : WritePhase.LOCK);
+                    runOnEventLoop(condition, control.isOnWorker() ? this::moveToWorker : this::resumeAttempts);
                     return;
                 }
             }
         }
+    }
+
+    private void resumeAttempts() {
+        control.getTrace().enterPhase(WritePhase.EXECUTION);
+        runAttempts();
     }
 
     /** Returns once a read that starts now is linearizable on a primary, or permitted on a replica. */
@@ -240,10 +249,11 @@ final class StatementRunner {
             sendReply(Outcome.ofError(overload));
             return;
         }
+        control.getTrace().enterPhase(WritePhase.QUEUE);
         try {
             session.services.workers.execute(() -> {
                 control.attachWorker(session.services.workerSlots);
-                runAttempts();
+                resumeAttempts();
             });
         } catch (RejectedExecutionException e) {
             sendReply(Outcome.ofError(new SqlException(ErrorCode.SERVER_SHUTDOWN, "Server shutdown in progress", e)));
@@ -260,6 +270,7 @@ final class StatementRunner {
         } else if (Thread.currentThread().equals(eventLoopThread)) {
             action.run();
         } else {
+            control.getTrace().enterPhase(WritePhase.QUEUE);
             session.options.eventLoop().execute(action);
         }
     }
