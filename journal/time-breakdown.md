@@ -64,7 +64,7 @@ A cold build reads about 525 bytes and writes 245. The build's threads took 1.9 
    The disks were at a quarter of their random reads or less. The cost of a miss comes before any work on the build.
 2. **Starved compactions turn overload into failure.** The files grew to 19 GB for two layouts of about 7 GB each, and the page cache fell to 220 to 660 MiB. This is probably the unexplained 2.5 times of the long copy.
 3. **With room, the build is already near the goal,** on less than one core. It waits for its pacer, while two cores idle. The pacer holds it for latencies that cold reads and the hosts cause.
-4. **The headline table does not fit these machines.** It needs about 1 GiB more to be admitted, and more for the writes during the build. Fewer bytes for each row, or a reserve that follows the usable size of the file system (24 GiB, where it reports 252), must come first.
+4. **The headline table does not fit these machines.** It needs about 1 GiB more to be admitted, and more for the writes during the build. Fewer bytes for each row, or a smaller reserve, must come first: 6 of the 24 GiB are kept free.
 
 **Wrong guess.** The primary was expected to be last, as with a cached table. At peak load it was ready 300 s before the best replica, because a tenth of the reads are ranges of ten rows, which makes a replica's requests dearer in total.
 Building on the replicas first would have been the worst order here. Measure again once a miss is cheap.
