@@ -1,9 +1,10 @@
 package io.quorate.store;
 
-import io.quorate.platform.PageCacheEviction;
+import io.quorate.platform.PageCache;
 import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.TableDefinition;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -20,6 +21,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.RocksDBException;
 
 /**
@@ -156,11 +158,14 @@ final class ReadBenchmark implements AutoCloseable {
     }
 
     private void evictTableFiles() {
-        store.getGeneration()
-                .database()
-                .getRocksDb()
-                .getLiveFilesMetaData()
-                .forEach(file -> PageCacheEviction.evictFile(Path.of(file.path(), file.fileName())));
+        try {
+            for (LiveFileMetaData file :
+                    store.getGeneration().database().getRocksDb().getLiveFilesMetaData()) {
+                var _ = PageCache.evictFile(Path.of(file.path(), file.fileName()));
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private String describeLevels(IndexDefinition index) {
