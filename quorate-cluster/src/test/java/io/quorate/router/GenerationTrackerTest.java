@@ -59,6 +59,18 @@ class GenerationTrackerTest {
     }
 
     @Test
+    void followsMemberOfPreviousReleaseThatJoinsAfterUpgradedNodeHasStopped() {
+        sendState("n2", createPrimaryState("g1", FIRST_ID, 4, null));
+        Map<String, String> laterMembers = Map.of("n1", "", "n3", "", "n4", "");
+        NodeState addedPrimary = new NodeState(6, true, 0, 0, laterMembers, null);
+        assertThat(sendState("n4", addedPrimary)).as("before a member lists it").isFalse();
+
+        sendState("n1", new NodeState(0, true, 0, 0, laterMembers, null));
+
+        assertThat(sendState("n4", addedPrimary)).isTrue();
+    }
+
+    @Test
     void ignoresReplacedNodesOfPreviousRelease() {
         sendState("n2", createPrimaryState("g1", SECOND_ID, RECOVERED_EPOCH, "1-" + SECOND_ID));
 

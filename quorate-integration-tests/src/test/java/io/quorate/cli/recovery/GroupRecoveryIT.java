@@ -3,6 +3,7 @@ package io.quorate.cli.recovery;
 import static io.quorate.cli.recovery.RecoveryFixture.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorate.cluster.ClusterFile;
 import io.quorate.cluster.NodeConfig;
 import io.quorate.cluster.admin.NodeStatus;
 import io.quorate.testing.ClusterFixture;
@@ -59,16 +60,38 @@ class GroupRecoveryIT {
         table.assertCompleteOnEveryMember();
     }
 
+    @Test
+    void retiresOldMembersDurablyIfTheirFileNamesNoGeneration() throws Exception {
+        RecoveryFixture table = new RecoveryFixture(cluster);
+        table.assertCompleteOnEveryMember();
+        List<String> ids = table.listVoterIds();
+        List<String> oldMembers = ids.subList(1, ids.size());
+        oldMembers.forEach(id -> cluster.getProcess(id).kill());
+        recoverFrom(ids.getFirst()).assertExitCode(0);
+        ClusterFile.write(cluster.getConfig());
+
+        oldMembers.parallelStream().forEach(cluster::startProcess);
+
+        for (String id : oldMembers) {
+            Polling.waitUntil(id + " is stale", () -> readStatus(id).trust() == NodeStatus.Trust.STALE);
+        }
+        assertOutOfService(table, oldMembers);
+        assertThat(table.listVoterIds()).containsExactly(ids.getFirst());
+    }
+
+    private NodeStatus readStatus(String id) {
+        return cluster.getCluster()
+                .getClient()
+                .getAdminClient()
+                .findStatus(cluster.getConfig().getNode(id).httpAddress(), Polling.TIMEOUT)
+                .orElseThrow();
+    }
+
     private void assertOutOfService(RecoveryFixture table, List<String> ids) {
         for (String id : ids) {
             NodeConfig node = cluster.getConfig().getNode(id);
             table.waitForReadRefusal(node, "the group was recovered or restored without node " + id);
-            assertThat(cluster.getCluster()
-                            .getClient()
-                            .getAdminClient()
-                            .findStatus(node.httpAddress(), Polling.TIMEOUT))
-                    .map(NodeStatus::state)
-                    .contains(NodeStatus.State.NO_PRIMARY);
+            assertThat(readStatus(id).state()).isEqualTo(NodeStatus.State.NO_PRIMARY);
         }
     }
 }

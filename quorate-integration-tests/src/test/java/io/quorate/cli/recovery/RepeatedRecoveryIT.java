@@ -9,6 +9,9 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.quorate.cluster.ClusterConfig;
 import io.quorate.cluster.ClusterFile;
+import io.quorate.cluster.ClusterFileEditor;
+import io.quorate.cluster.GenerationId;
+import io.quorate.cluster.GroupConfig;
 import io.quorate.cluster.admin.Empty;
 import io.quorate.cluster.admin.NodeApi;
 import io.quorate.cluster.admin.NodeStatus;
@@ -25,7 +28,10 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -47,6 +53,7 @@ class RepeatedRecoveryIT {
     @RegisterExtension
     final ClusterFixture cluster = new ClusterFixture(1).withRouters(1);
 
+    private final List<LocalCluster> otherHosts = new ArrayList<>();
     private RecoveryFixture table;
     private String backup;
 
@@ -61,7 +68,12 @@ class RepeatedRecoveryIT {
         cluster.runCommand("backup", "create", GROUP, backup).assertExitCode(0);
         table.listVoterIds().stream().filter(id -> !id.equals(FIRST_ID)).forEach(this::killProcess);
         recoverFrom(FIRST_ID).assertExitCode(0);
-        Path directory = cluster.getCluster().getDirectory().resolve("outdated");
+        outdatedHosts = openHosts("outdated", UnaryOperator.identity());
+    }
+
+    /** Returns hosts whose copy of the current cluster file has the result of {@code groupEditor} as its group. */
+    private LocalCluster openHosts(String directoryName, UnaryOperator<GroupConfig> groupEditor) {
+        Path directory = cluster.getCluster().getDirectory().resolve(directoryName);
         ClusterConfig config = ClusterFile.read(cluster.getConfig().file());
         ClusterFile.write(new ClusterConfig(
                 directory.resolve("cluster.yaml"),
@@ -70,17 +82,18 @@ class RepeatedRecoveryIT {
                 config.nodeMemory(),
                 config.logRetention(),
                 config.coordinatorGroup(),
-                config.groups(),
+                List.of(groupEditor.apply(config.getGroup(GROUP))),
                 config.routers(),
                 config.coordinators()));
-        outdatedHosts = LocalCluster.open(directory, LaunchOptions.forTemporaryCluster());
+        otherHosts.add(LocalCluster.open(directory, LaunchOptions.forTemporaryCluster()));
+        return otherHosts.getLast();
     }
 
     @AfterEach
-    void stopOutdatedHosts() {
-        if (outdatedHosts != null) {
-            outdatedHosts.listProcesses().forEach(LocalProcess::kill);
-            outdatedHosts.close();
+    void stopOtherHosts() {
+        for (LocalCluster hosts : otherHosts) {
+            hosts.listProcesses().forEach(LocalProcess::kill);
+            hosts.close();
         }
     }
 
@@ -152,6 +165,44 @@ class RepeatedRecoveryIT {
                         .readGroup(outdatedHosts.getConfig().getGroup(GROUP))
                         .findPrimary())
                 .hasValueSatisfying(primary -> assertThat(primary.id()).isEqualTo(SECOND_ID));
+    }
+
+    /** The first node's file lists no other node, so both generations serve and only the router can choose. */
+    @Test
+    void routesOnlyToNewestGenerationWhileBothServe() throws SQLException {
+        String firstGroupId = readPrimaryStatus().groupId();
+        LocalCluster isolatedHost =
+                openHosts("isolated", group -> new GroupConfig(GROUP, group.nodes().subList(0, 1), group.generation()));
+        List.of(FIRST_ID, ROUTER_ID).forEach(this::killProcess);
+        createSecondGeneration(false);
+        isolatedHost.startProcess(FIRST_ID, Polling.TIMEOUT);
+        assertThat(table.waitForFirstRead(FIRST_ID)).hasSize(FIRST_ROW_COUNT);
+        outdatedHosts.startProcess(ROUTER_ID, Polling.TIMEOUT);
+
+        // The router monitors the group from its first login, at which the first node answers earlier.
+        cluster.getProcess(SECOND_ID).pause();
+        var resumption = CompletableFuture.runAsync(
+                cluster.getProcess(SECOND_ID)::resume, CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS));
+        waitForRowsThroughRouter(SECOND_ROW_COUNT);
+        resumption.join();
+
+        try (Connection session = connectToRouter()) {
+            // The first generation has the lower epochs, so its primary does not look like a successor.
+            ClusterFileEditor.writeGeneration(
+                    outdatedHosts.getConfig().file(), GROUP, new GenerationId(3, firstGroupId));
+            Polling.waitUntil("a new session reads the first generation", () -> {
+                try (Connection connection = connectToRouter()) {
+                    return countRows(connection) == FIRST_ROW_COUNT;
+                } catch (SQLException e) {
+                    return false;
+                }
+            });
+
+            assertThat(catchThrowable(() -> executeSql(session, "DELETE FROM shop.items")))
+                    .as("a write by a session of the second generation")
+                    .isInstanceOf(SQLException.class);
+        }
+        assertThat(table.readRows(SECOND_ID)).hasSize(SECOND_ROW_COUNT);
     }
 
     /** Release 0.2.0 leaves such a file. */

@@ -37,10 +37,16 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.CompressionType;
+import org.rocksdb.DataBlockIndexType;
+import org.rocksdb.EnvOptions;
 import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.MutableColumnFamilyOptions;
+import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileWriter;
 import org.rocksdb.TableProperties;
 
 /** Checks the reader and the writer against RocksDB, with the store's options. Keys and values are hexadecimal text. */
@@ -83,7 +89,13 @@ class TableFilesTest {
         for (int round = 0; round < 10; round++) {
             switch (random.nextInt(5)) {
                 case 0 -> keyspace.getRocksDb().compactRange(keyspace.getHandle());
-                case 1, 2 -> ingestChanges();
+                case 1, 2 -> {
+                    if (seed % 2 == 0) {
+                        ingestWithoutIndexPartitions(generateChanges());
+                    } else {
+                        ingestChanges();
+                    }
+                }
                 default -> flushSeveralVersions();
             }
             assertThat(readEntries(ALL_KEYS)).isEqualTo(List.copyOf(expected.entrySet()));
@@ -131,7 +143,12 @@ class TableFilesTest {
 
     @Test
     void partitionsIndexesOfIngestedAndFlushedFiles() throws IOException, RocksDBException {
-        assertThat(addFilesAndCountPartitions()).hasSize(2).allMatch(count -> count > 1);
+        assertThat(addFilesAndCountPartitions(true)).hasSize(2).allMatch(count -> count > 1);
+    }
+
+    @Test
+    void readsLargeFileWithoutIndexPartitions() throws IOException, RocksDBException {
+        assertThat(addFilesAndCountPartitions(false)).hasSize(2).containsOnlyOnce(0L);
     }
 
     @Test
@@ -255,7 +272,7 @@ class TableFilesTest {
     }
 
     /** Ingests one large file and flushes another, checks that both readers find their keys, and describes all files. */
-    private List<Long> addFilesAndCountPartitions() throws IOException, RocksDBException {
+    private List<Long> addFilesAndCountPartitions(boolean partitionsIngestedFile) throws IOException, RocksDBException {
         RocksDB rocksDb = keyspace.getRocksDb();
         rocksDb.setOptions(
                 keyspace.getHandle(),
@@ -265,7 +282,11 @@ class TableFilesTest {
         IntStream.range(0, 3000)
                 .forEach(number -> expected.put(
                         "%08x".formatted(number), "%08x".formatted(number).repeat(500)));
-        ingestChanges(expected.headMap("00000600"));
+        if (partitionsIngestedFile) {
+            ingestChanges(expected.headMap("00000600"));
+        } else {
+            ingestWithoutIndexPartitions(expected.headMap("00000600"));
+        }
         store.getApplier().runTask(batch -> {
             expected.tailMap("00000600")
                     .forEach((key, value) -> batch.put(keyspace, HEX.parseHex(key), HEX.parseHex(value)));
@@ -346,6 +367,32 @@ class TableFilesTest {
             }
             writer.finish();
         }
+        ingestFile(path);
+    }
+
+    /** Ingests a file in the format of release 0.1.0, which a data directory or a backup can still hold. */
+    private void ingestWithoutIndexPartitions(Map<String, String> changes) throws RocksDBException {
+        Path path = directory.resolve("changes.sst");
+        try (EnvOptions environment = new EnvOptions();
+                Options options = new Options()
+                        .setCompressionType(CompressionType.LZ4_COMPRESSION)
+                        .setTableFormatConfig(new BlockBasedTableConfig()
+                                .setDataBlockIndexType(DataBlockIndexType.kDataBlockBinaryAndHash));
+                SstFileWriter writer = new SstFileWriter(environment, options)) {
+            writer.open(path.toString());
+            for (Map.Entry<String, String> change : changes.entrySet()) {
+                if (change.getValue() == null) {
+                    writer.delete(HEX.parseHex(change.getKey()));
+                } else {
+                    writer.put(HEX.parseHex(change.getKey()), HEX.parseHex(change.getValue()));
+                }
+            }
+            writer.finish();
+        }
+        ingestFile(path);
+    }
+
+    private void ingestFile(Path path) throws RocksDBException {
         try (IngestExternalFileOptions options = new IngestExternalFileOptions()) {
             keyspace.getRocksDb().ingestExternalFile(keyspace.getHandle(), List.of(path.toString()), options);
         }
