@@ -20,6 +20,10 @@ import java.util.Set;
  */
 final class GenerationTracker {
     private final Map<String, GenerationReport> reports = new HashMap<>();
+
+    /** The members that each current node of release 0.2.0 has last reported. Those in {@code reports} can be older. */
+    private final Map<String, Set<String>> memberIdsWithoutIdentity = new HashMap<>();
+
     private GroupConfig group;
     private GenerationChoice choice;
 
@@ -49,8 +53,13 @@ final class GenerationTracker {
     /** Returns whether the current generation has changed. */
     boolean recordState(String nodeId, NodeState state) {
         NodeIdentity identity = state.identity();
+        memberIdsWithoutIdentity.remove(nodeId);
         if (identity == null || !identity.group().name().equals(group.name())) {
-            return reports.remove(nodeId) != null && updateChoice();
+            boolean hasChanged = reports.remove(nodeId) != null && updateChoice();
+            if (identity == null && choice.groupId() != null && isCurrentWithoutIdentity(nodeId, state)) {
+                memberIdsWithoutIdentity.put(nodeId, state.members().keySet());
+            }
+            return hasChanged;
         }
         GenerationReport report = new GenerationReport(
                 nodeId,
@@ -81,7 +90,8 @@ final class GenerationTracker {
         long epochRange = computeEpochRange(
                 current.stream().mapToLong(GenerationReport::epoch).max().orElseThrow());
         boolean isMember =
-                current.stream().anyMatch(report -> report.memberIds().contains(nodeId));
+                current.stream().anyMatch(report -> report.memberIds().contains(nodeId))
+                        || memberIdsWithoutIdentity.values().stream().anyMatch(ids -> ids.contains(nodeId));
         if (state.writableEpoch() == 0) {
             return isMember && (epochRange == 0 || state.servingReads());
         }
@@ -92,6 +102,9 @@ final class GenerationTracker {
     private boolean updateChoice() {
         GenerationChoice previous = choice;
         choice = GenerationChoice.select(group, reports.values());
+        if (!Objects.equals(previous.groupId(), choice.groupId())) {
+            memberIdsWithoutIdentity.clear();
+        }
         boolean wasUnknown = previous.groupId() == null && previous.problem() == null;
         // An upgraded node names the generation that the router already uses.
         boolean isFirstName = wasUnknown && choice.namedGeneration() == null && choice.problem() == null;
