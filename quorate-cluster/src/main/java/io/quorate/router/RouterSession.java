@@ -266,6 +266,10 @@ final class RouterSession implements CommandHandler, NodeStream.Listener {
             return;
         }
         RoutingTable table = group.getTable();
+        // The primary of a replaced generation can stay writable, and have the higher epoch.
+        if (closeIfGenerationReplaced(table.groupId())) {
+            return;
+        }
         RouterSession killTarget = findKillTarget();
         Route route = selectRoute(table, killTarget);
         if (route == null || (request != null && request.isAwaitingReachability() && table.refusal() == null)) {
@@ -314,13 +318,19 @@ final class RouterSession implements CommandHandler, NodeStream.Listener {
                 : target.attachedRoute == null;
     }
 
+    /** Returns whether it has closed the session, whose reads, writes and locks may not exist in {@code currentGroupId}. */
+    private boolean closeIfGenerationReplaced(@Nullable String currentGroupId) {
+        if (!loginAccepted || groupId == null || currentGroupId == null || currentGroupId.equals(groupId)) {
+            return false;
+        }
+        client.closeWithError(createRequestError("it was recovered or restored during this session; connect again"));
+        close();
+        return true;
+    }
+
     private void attachToNode(Route route, boolean forKill) {
         String currentGroupId = group.getTable().groupId();
-        if (loginAccepted && groupId != null && currentGroupId != null && !currentGroupId.equals(groupId)) {
-            // What the session has read, written and locked may not exist in the other generation.
-            client.closeWithError(
-                    createRequestError("it was recovered or restored during this session; connect again"));
-            close();
+        if (closeIfGenerationReplaced(currentGroupId)) {
             return;
         }
         if (currentGroupId != null) {

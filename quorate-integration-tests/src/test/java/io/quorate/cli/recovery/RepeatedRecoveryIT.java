@@ -171,8 +171,8 @@ class RepeatedRecoveryIT {
     @Test
     void routesOnlyToNewestGenerationWhileBothServe() throws SQLException {
         String firstGroupId = readPrimaryStatus().groupId();
-        LocalCluster isolatedHost =
-                openHosts("isolated", group -> new GroupConfig(GROUP, group.nodes().subList(0, 1), group.generation()));
+        LocalCluster isolatedHost = openHosts(
+                "isolated", group -> new GroupConfig(GROUP, group.nodes().subList(0, 1), group.generation()));
         List.of(FIRST_ID, ROUTER_ID).forEach(this::killProcess);
         createSecondGeneration(false);
         isolatedHost.startProcess(FIRST_ID, Polling.TIMEOUT);
