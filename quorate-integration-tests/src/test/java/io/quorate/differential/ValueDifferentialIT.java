@@ -9,6 +9,7 @@ import io.quorate.base.SqlException;
 import io.quorate.schema.Collation;
 import io.quorate.schema.Column;
 import io.quorate.schema.ColumnType;
+import io.quorate.schema.ConversionVersion;
 import io.quorate.schema.RandomSchemas;
 import io.quorate.schema.SqlQuoting;
 import io.quorate.schema.TypeKind;
@@ -147,7 +148,8 @@ class ValueDifferentialIT {
                     target,
                     "ALTER TABLE t MODIFY " + formatColumn(target),
                     formatColumn(source) + " holding " + SqlLiterals.formatLiteral(value),
-                    () -> ColumnConversion.convertValue(value, source.type(), target, ZoneOffset.UTC));
+                    () -> ColumnConversion.convertValue(
+                            value, source.type(), target, ZoneOffset.UTC, ConversionVersion.LATEST));
         }
     }
 
@@ -163,7 +165,8 @@ class ValueDifferentialIT {
                 target,
                 "ALTER TABLE t MODIFY " + formatColumn(target),
                 formatColumn(source),
-                () -> ColumnConversion.convertValue(value, source.type(), target, ZoneOffset.UTC));
+                () -> ColumnConversion.convertValue(
+                        value, source.type(), target, ZoneOffset.UTC, ConversionVersion.LATEST));
 
         report.assertAgreement();
     }

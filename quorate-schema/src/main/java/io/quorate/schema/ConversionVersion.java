@@ -21,16 +21,28 @@ public enum ConversionVersion {
 
     private static final ScopedValue<ConversionVersion> CURRENT = ScopedValue.newInstance();
 
-    /** Returns the version of the enclosing {@link #callInScope}, or else {@link #LATEST}. */
+    /**
+     * Returns the version of the enclosing {@link #callInScope}, for code that only stored expressions run.
+     *
+     * @throws IllegalStateException if there is none
+     */
     public static ConversionVersion getCurrent() {
+        return CURRENT.orElseThrow(() -> new IllegalStateException(
+                "no conversion version is in scope; evaluate a stored expression in ConversionVersion.callInScope"));
+    }
+
+    /**
+     * For the parsers and printers that statements share with conversions. A statement has no scope and uses
+     * {@link #LATEST}: one node evaluates it, and the log holds only its results. Every conversion of a stored value
+     * takes its version as a parameter, and opens the scope itself.
+     */
+    public static ConversionVersion getCurrentOrStatementVersion() {
         return CURRENT.orElse(LATEST);
     }
 
     /** Calls {@code action}, which then prints and parses values by the rules of this version. */
     public <T extends @Nullable Object> T callInScope(Supplier<T> action) {
-        return this == getCurrent()
-                ? action.get()
-                : ScopedValue.where(CURRENT, this).call(action::get);
+        return ScopedValue.where(CURRENT, this).call(action::get);
     }
 
     public boolean isAtLeast(ConversionVersion other) {

@@ -23,10 +23,6 @@ public record RowExpressions(List<Column> generatedColumns, List<CheckConstraint
     }
 
     /** Returns the expressions of {@code target} whose results do not follow from a row's validity in {@code source}. */
-    public static RowExpressions ofChange(TableDefinition source, TableDefinition target) {
-        return ofChange(source, target, ConversionVersion.LATEST);
-    }
-
     public static RowExpressions ofChange(TableDefinition source, TableDefinition target, ConversionVersion version) {
         RowExpressions all = of(target);
         if (all.isEmpty()) {

@@ -19,8 +19,16 @@ public record TableChange(TableDefinition source, TableDefinition target) {
                 || evaluatesExpressions();
     }
 
+    /**
+     * Returns the expressions for which a plan provides. The parts of a build depend on them and must be equal in every
+     * release, so the version is fixed; {@link #needsVersion3} tells whether an earlier one differs.
+     */
+    public RowExpressions findChangedExpressions() {
+        return RowExpressions.ofChange(source, target, ConversionVersion.V3);
+    }
+
     private boolean evaluatesExpressions() {
-        return !RowExpressions.ofChange(source, target).isEmpty();
+        return !findChangedExpressions().isEmpty();
     }
 
     private boolean addsColumnWithoutValue() {
@@ -243,7 +251,7 @@ public record TableChange(TableDefinition source, TableDefinition target) {
 
     private boolean computesColumn(int columnId) {
         return target.findColumnById(columnId).filter(Column::isGenerated).isPresent()
-                && RowExpressions.ofChange(source, target).computesColumn(columnId);
+                && findChangedExpressions().computesColumn(columnId);
     }
 
     private Stream<ColumnChange> listColumnChanges() {

@@ -169,20 +169,23 @@ class TableChangeTest {
                                     row[position],
                                     change.source().columns().get(position).type(),
                                     column,
-                                    ZoneOffset.UTC);
+                                    ZoneOffset.UTC,
+                                    ConversionVersion.LATEST);
                 })
                 .toArray();
     }
 
     private static byte[] convertRow(byte[] row, TableChange change) {
         ByteWriter output = new ByteWriter();
-        new RowConverter(change.source(), change.target(), ZoneOffset.UTC).convertRow(row, 0, row.length, output);
+        new RowConverter(change.source(), change.target(), ZoneOffset.UTC, ConversionVersion.LATEST)
+                .convertRow(row, 0, row.length, output);
         return output.toByteArray();
     }
 
     private static @Nullable Object convertOrNull(Object value, Column source, Column target) {
         try {
-            return ColumnConversion.convertValue(value, source.type(), target, ZoneOffset.UTC);
+            return ColumnConversion.convertValue(
+                    value, source.type(), target, ZoneOffset.UTC, ConversionVersion.LATEST);
         } catch (SqlException e) {
             return null;
         }

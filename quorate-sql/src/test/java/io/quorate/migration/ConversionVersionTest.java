@@ -103,6 +103,13 @@ class ConversionVersionTest {
     }
 
     @Test
+    void hasNoCurrentVersionOutsideAScope() {
+        assertThatThrownBy(ConversionVersion::getCurrent).isInstanceOf(IllegalStateException.class);
+        assertThat(ConversionVersion.LATEST.callInScope(ConversionVersion::getCurrent))
+                .isEqualTo(ConversionVersion.LATEST);
+    }
+
+    @Test
     void givesOnlyNewExpressionsTheVersionOfTheGroup() {
         TableDefinition source = createTable("d DATE PRIMARY KEY, a INT AS (YEAR(d) - 1), CHECK (YEAR(d) > 1)");
         TableDefinition target = DdlParser.parseAlterTable(
@@ -129,7 +136,8 @@ class ConversionVersionTest {
         MigrationPlan plan = planVersion3Change(source, clauses);
         MigrationPlan planWithNewCheck = planVersion3Change(source, clauses + ", ADD " + check.replace("890", "880"));
 
-        assertThat(RowExpressions.ofChange(source, plan.target()).listExpressions())
+        assertThat(RowExpressions.ofChange(source, plan.target(), ConversionVersion.V3)
+                        .listExpressions())
                 .hasSize(3);
         assertThat(convertRow(plan, ConversionVersion.V3, row)).endsWith(Text.of("0.000"), Text.of("0"));
         assertThatThrownBy(() -> convertRow(planWithNewCheck, ConversionVersion.V3, row))

@@ -9,7 +9,9 @@ import io.quorate.migration.shadow.ShadowBuilder;
 import io.quorate.migration.shadow.ShadowPlan;
 import io.quorate.migration.shadow.ShadowProgress;
 import io.quorate.platform.Threads;
+import io.quorate.schema.ConversionVersion;
 import io.quorate.schema.TableDefinition;
+import io.quorate.schema.codec.ValueCheck;
 import io.quorate.sql.ddl.DdlParser;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -193,7 +195,12 @@ ADD COLUMN priority SMALLINT NOT NULL DEFAULT 0, ADD KEY by_status (status, crea
                 .planChange(source, Instant.EPOCH, ZoneOffset.UTC)
                 .target();
         return new ShadowPlan(
-                number, source, target.assignKeyspaceIds(store.getApplier()::allocateKeyspaceId), ZoneOffset.UTC);
+                number,
+                source,
+                target.assignKeyspaceIds(store.getApplier()::allocateKeyspaceId),
+                ZoneOffset.UTC,
+                ValueCheck.NONE,
+                ConversionVersion.LATEST);
     }
 
     private void applyWrites(long count, Supplier<byte[]> generator) {

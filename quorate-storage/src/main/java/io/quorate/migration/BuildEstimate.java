@@ -47,8 +47,9 @@ public record BuildEstimate(
                 return new BuildEstimate(rowCount, 0, 0, Duration.ZERO);
             }
             long sourceBytes = rows.estimateBytes();
-            SpaceEstimator.Sizes sizes =
-                    new SpaceEstimator(plan, zone, view, rows).estimateSizes(rowCount, sourceBytes);
+            SpaceEstimator.Sizes sizes = new SpaceEstimator(
+                            plan, zone, plan.selectConversionVersion(store.getGroupVersion()), view, rows)
+                    .estimateSizes(rowCount, sourceBytes);
             return new BuildEstimate(
                     rowCount,
                     sizes.builtBytes(),

@@ -8,6 +8,7 @@ import io.quorate.migration.pacing.Pacer;
 import io.quorate.migration.pacing.Throttle;
 import io.quorate.schema.Column;
 import io.quorate.schema.ColumnType;
+import io.quorate.schema.ConversionVersion;
 import io.quorate.schema.codec.RowCodec;
 import io.quorate.schema.value.CoercionNotes;
 import io.quorate.schema.value.ColumnConversion;
@@ -41,6 +42,7 @@ public final class ConversionNoteScan {
     private final Throttle throttle;
     private final MigrationPlan plan;
     private final ZoneId zone;
+    private final ConversionVersion version;
     private final RowCodec codec;
     private final List<RoundedColumn> columns = new ArrayList<>();
     private final boolean[] selected;
@@ -52,6 +54,7 @@ public final class ConversionNoteScan {
         this.store = store;
         this.plan = plan;
         this.zone = zone;
+        version = plan.selectConversionVersion(store.getGroupVersion());
         throttle = new Throttle(pacer);
         codec = new RowCodec(plan.source());
         selected = new boolean[plan.source().columns().size()];
@@ -140,8 +143,8 @@ public final class ConversionNoteScan {
 
     private @Nullable SqlException findNote(Object value, RoundedColumn column) {
         try {
-            Object converted =
-                    requireNonNull(ColumnConversion.convertValue(value, column.sourceType(), column.target(), zone));
+            Object converted = requireNonNull(
+                    ColumnConversion.convertValue(value, column.sourceType(), column.target(), zone, version));
             return CoercionNotes.findNote(value, converted, column.target(), zone, rowNumber);
         } catch (SqlException _) {
             // The row does not fit, which the migration reports.

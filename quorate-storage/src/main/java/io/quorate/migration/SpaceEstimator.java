@@ -2,6 +2,7 @@ package io.quorate.migration;
 
 import io.quorate.base.ByteWriter;
 import io.quorate.base.SqlException;
+import io.quorate.schema.ConversionVersion;
 import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.KeyEffect;
 import io.quorate.schema.TableChange;
@@ -32,10 +33,10 @@ final class SpaceEstimator {
     private double convertedRowBytes;
     private double sampledRowCount;
 
-    SpaceEstimator(MigrationPlan plan, ZoneId zone, ReadView view, Keyspace sourceRows) {
+    SpaceEstimator(MigrationPlan plan, ZoneId zone, ConversionVersion version, ReadView view, Keyspace sourceRows) {
         this.plan = plan;
         keyBytesByIndex = new double[plan.target().indexes().size()];
-        RowConverter converter = new RowConverter(plan.source(), plan.target(), zone);
+        RowConverter converter = new RowConverter(plan.source(), plan.target(), zone, version);
         IndexKeyEncoder keyEncoder = new IndexKeyEncoder(plan.target());
         RowSample.visitRows(
                 view, sourceRows, (keyBytes, row, weight) -> sampleRow(keyBytes, row, weight, converter, keyEncoder));

@@ -9,6 +9,7 @@ import io.quorate.migration.MigrationPlan;
 import io.quorate.migration.MigrationSpec;
 import io.quorate.migration.Stage;
 import io.quorate.schema.CheckConstraint;
+import io.quorate.schema.ConversionVersion;
 import io.quorate.schema.StoredExpression;
 import io.quorate.schema.TableDefinition;
 import io.quorate.schema.codec.RowConverter;
@@ -94,7 +95,8 @@ class WriteSizeEstimatorTest {
                     .assignKeyspaceIds(new AtomicLong(100)::getAndIncrement);
             byte[] row = fixture.encodeRow(1, 1, "label");
             ByteWriter converted = new ByteWriter();
-            new RowConverter(source, target, ZoneOffset.UTC).convertRow(row, 0, row.length, converted);
+            new RowConverter(source, target, ZoneOffset.UTC, ConversionVersion.LATEST)
+                    .convertRow(row, 0, row.length, converted);
             long expectedBytes = new RowSizeMeter(source, source.indexes()).measureChange(null, row)
                     + new RowSizeMeter(target, target.indexes()).measureChange(null, converted.toByteArray());
             WriteSizeEstimator estimator = new WriteSizeEstimator(

@@ -6,6 +6,7 @@ import io.quorate.base.ByteWriter;
 import io.quorate.migration.MigrationPlan;
 import io.quorate.migration.Migrations;
 import io.quorate.schema.Collation;
+import io.quorate.schema.ConversionVersion;
 import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.RowIdColumn;
 import io.quorate.schema.RowNumberColumn;
@@ -155,7 +156,8 @@ class DroppedKeyValuesTest {
         TableDefinition source =
                 plan.usesRowNumbers() ? RowNumberColumn.addWithPlaceholder(plan.source()) : plan.source();
         ByteWriter converted = new ByteWriter();
-        new RowConverter(source, plan.target(), ZoneOffset.UTC).convertRow(row, 0, row.length, converted);
+        new RowConverter(source, plan.target(), ZoneOffset.UTC, ConversionVersion.LATEST)
+                .convertRow(row, 0, row.length, converted);
         return converted.toByteArray();
     }
 
@@ -173,7 +175,8 @@ class DroppedKeyValuesTest {
                                 }
                                 : new Object[] {Text.of("secret"), 1L});
         ByteWriter converted = new ByteWriter();
-        new RowConverter(plan.source(), plan.target(), ZoneOffset.UTC).convertRow(row, 0, row.length, converted);
+        new RowConverter(plan.source(), plan.target(), ZoneOffset.UTC, ConversionVersion.LATEST)
+                .convertRow(row, 0, row.length, converted);
         return new String(converted.toByteArray(), StandardCharsets.ISO_8859_1);
     }
 }

@@ -25,7 +25,8 @@ public record ExpressionDeclaration(Node syntax, boolean isVersion2) {
         boolean endsWithKeyword = cursor.isNextAnyOf("(")
                 && cursor.peekToken(Math.max(0, cursor.findGroupEnd(0) - 2)).hasText(VERSION_2_KEYWORD);
         boolean isVersion2 = endsWithKeyword || cursor.selectsVersion2Expressions();
-        ConversionVersion version = isVersion2 ? ConversionVersion.V2 : ConversionVersion.getCurrent();
+        ConversionVersion version =
+                isVersion2 ? ConversionVersion.V2 : ConversionVersion.getCurrentOrStatementVersion();
         return cursor.readParenthesized(() -> new ExpressionDeclaration(
                 version.callInScope(() -> StatementParser.readExpression(cursor)),
                 cursor.acceptKeywords(VERSION_2_KEYWORD) || isVersion2));

@@ -141,7 +141,7 @@ final class Literals {
                                         .abs()
                                         .compareTo(Temporals.MAX_TIME)
                                 > 0
-                        && ConversionVersion.getCurrent().isAtLeast(ConversionVersion.V3))) {
+                        && ConversionVersion.getCurrentOrStatementVersion().isAtLeast(ConversionVersion.V3))) {
             throw createTemporalError(TypeKind.TIME, text);
         }
         int pointIndex = text.indexOf('.');

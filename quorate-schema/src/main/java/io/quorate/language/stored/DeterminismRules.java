@@ -16,6 +16,7 @@ import io.quorate.schema.value.Text;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Refuses the operands with which a deterministic function depends on the time zone, the date or the thread's stack. */
 record DeterminismRules(TableDefinition table, ConversionVersion version) {
@@ -113,11 +114,7 @@ record DeterminismRules(TableDefinition table, ConversionVersion version) {
                 .toList();
         for (Expression candidate : candidates) {
             try {
-                (candidate.getKind().isString()
-                                ? Comparison.of(List.of(subject, candidate), function)
-                                        .convertOperand(candidate)
-                                : candidate)
-                        .evaluate(BoundedContext.createSingleUse(version));
+                version.<@Nullable Object>callInScope(() -> evaluateConstant(function, subject, candidate));
             } catch (SqlException e) {
                 // Any other error belongs to the write that evaluates the comparison.
                 if (CONSTANT_ERRORS.contains(e.getCode())) {
@@ -125,6 +122,13 @@ record DeterminismRules(TableDefinition table, ConversionVersion version) {
                 }
             }
         }
+    }
+
+    private @Nullable Object evaluateConstant(String function, Expression subject, Expression constant) {
+        Expression operand = constant.getKind().isString()
+                ? Comparison.of(List.of(subject, constant), function).convertOperand(constant)
+                : constant;
+        return operand.evaluate(BoundedContext.createSingleUse(version));
     }
 
     /** Returns the kind in which MySQL's IN compares two values. It counts a date or time as a string. */

@@ -100,19 +100,11 @@ public final class RowConverter {
     private final @Nullable Consumer<ValueChange> changeHandler;
 
     /** Creates a converter that uses {@code zone} for conversions to and from TIMESTAMP. */
-    public RowConverter(TableDefinition source, TableDefinition target, ZoneId zone) {
-        this(source, target, zone, null);
+    public RowConverter(TableDefinition source, TableDefinition target, ZoneId zone, ConversionVersion version) {
+        this(source, target, zone, version, null);
     }
 
     /** {@code changeHandler} receives each value that the conversion changes, and may throw {@link SqlException}. */
-    public RowConverter(
-            TableDefinition source,
-            TableDefinition target,
-            ZoneId zone,
-            @Nullable Consumer<ValueChange> changeHandler) {
-        this(source, target, zone, ConversionVersion.LATEST, changeHandler);
-    }
-
     public RowConverter(
             TableDefinition source,
             TableDefinition target,
@@ -297,15 +289,12 @@ public final class RowConverter {
     }
 
     private void convertValue(ConvertValue convert, ByteWriter output) {
-        ValueCodec.writeValue(
-                convert.target.type(),
-                version.<@Nullable Object>callInScope(() -> readConvertedValue(convert)),
-                output);
+        ValueCodec.writeValue(convert.target.type(), readConvertedValue(convert), output);
     }
 
     private @Nullable Object readConvertedValue(ConvertValue convert) {
         Object value = row.readValue(convert.source);
-        Object converted = ColumnConversion.convertValue(value, convert.source.type(), convert.target, zone);
+        Object converted = ColumnConversion.convertValue(value, convert.source.type(), convert.target, zone, version);
         if (changeHandler != null
                 && convert.isChecked
                 && value != null
@@ -318,7 +307,8 @@ public final class RowConverter {
 
     private boolean isReversible(ConvertValue convert, Object value, Object converted) {
         try {
-            return value.equals(ColumnConversion.convertValue(converted, convert.target.type(), convert.source, zone));
+            return value.equals(
+                    ColumnConversion.convertValue(converted, convert.target.type(), convert.source, zone, version));
         } catch (SqlException _) {
             return false;
         }

@@ -153,7 +153,8 @@ public final class Coercion {
             return Duration.ZERO;
         }
         boolean hasOffset = Temporals.hasOffset(text);
-        if (!(value instanceof Number) && ConversionVersion.getCurrent().isAtLeast(ConversionVersion.V3)) {
+        if (!(value instanceof Number)
+                && ConversionVersion.getCurrentOrStatementVersion().isAtLeast(ConversionVersion.V3)) {
             Duration time = TemporalScanner.parseTimeAfterZeroDate(text);
             if (time != null) {
                 return time;

@@ -23,11 +23,16 @@ public final class ColumnConversion {
     private ColumnConversion() {}
 
     /**
-     * Returns {@code value} in the representation of {@code target}.
+     * Returns {@code value} in the representation of {@code target}, by the rules of {@code version}.
      *
      * @throws SqlException naming the column and the value if it does not fit
      */
     public static @Nullable Object convertValue(
+            @Nullable Object value, ColumnType sourceType, Column target, ZoneId zone, ConversionVersion version) {
+        return version.<@Nullable Object>callInScope(() -> convertInScope(value, sourceType, target, zone));
+    }
+
+    private static @Nullable Object convertInScope(
             @Nullable Object value, ColumnType sourceType, Column target, ZoneId zone) {
         if (value == null) {
             if (target.nullable()) {

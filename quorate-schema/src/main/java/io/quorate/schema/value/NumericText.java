@@ -39,14 +39,14 @@ public record NumericText(BigDecimal value, Status status) {
     /** Like {@link #parse}, for an integer, before which MySQL skips only spaces and tabs. */
     public static NumericText parseForInteger(String text) {
         return LEADING_LINE_BREAK.matcher(text).lookingAt()
-                        && ConversionVersion.getCurrent().isAtLeast(ConversionVersion.V3)
+                        && ConversionVersion.getCurrentOrStatementVersion().isAtLeast(ConversionVersion.V3)
                 ? new NumericText(BigDecimal.ZERO, Status.INVALID)
                 : parse(text);
     }
 
     /** Returns whether {@code text} has only white space. */
     public static boolean isBlank(String text) {
-        return ConversionVersion.getCurrent().isAtLeast(ConversionVersion.V3)
+        return ConversionVersion.getCurrentOrStatementVersion().isAtLeast(ConversionVersion.V3)
                 ? text.chars().allMatch(StringCoercion::isWhitespace)
                 : text.isBlank();
     }

@@ -82,7 +82,7 @@ public final class Temporals {
     }
 
     private static boolean usesScanner() {
-        return ConversionVersion.getCurrent().isAtLeast(ConversionVersion.V3);
+        return ConversionVersion.getCurrentOrStatementVersion().isAtLeast(ConversionVersion.V3);
     }
 
     private static @Nullable Prefix<LocalDateTime> scanDateTime(String text) {

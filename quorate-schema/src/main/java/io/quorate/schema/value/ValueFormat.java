@@ -128,7 +128,7 @@ public final class ValueFormat {
     /** Java prints at least two digits, although one can identify a subnormal number. */
     private static BigDecimal findShortestDigits(double value) {
         return Math.abs(value) < Double.MIN_NORMAL
-                        && ConversionVersion.getCurrent() != ConversionVersion.V1
+                        && ConversionVersion.getCurrentOrStatementVersion() != ConversionVersion.V1
                         && roundDigits(value, 1).doubleValue() == value
                 ? roundDigits(value, 1)
                 : BigDecimal.valueOf(value);

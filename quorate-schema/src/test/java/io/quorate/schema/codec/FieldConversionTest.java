@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.quorate.base.ByteWriter;
 import io.quorate.schema.Column;
 import io.quorate.schema.ColumnType;
+import io.quorate.schema.ConversionVersion;
 import io.quorate.schema.RandomSchemas;
 import io.quorate.schema.value.Coercion;
 import io.quorate.schema.value.ColumnConversion;
@@ -41,7 +42,11 @@ class FieldConversionTest {
                                     ? encodeField(
                                             target,
                                             ColumnConversion.convertValue(
-                                                    value, source, Column.of(0, "c", target, false), ZoneOffset.UTC))
+                                                    value,
+                                                    source,
+                                                    Column.of(0, "c", target, false),
+                                                    ZoneOffset.UTC,
+                                                    ConversionVersion.LATEST))
                                     : new byte[0]);
         });
         Statistics.coverage(coverage -> Stream.of(FieldConversion.class.getPermittedSubclasses())

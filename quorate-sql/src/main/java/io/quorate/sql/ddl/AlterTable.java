@@ -9,7 +9,6 @@ import io.quorate.schema.ColumnChange;
 import io.quorate.schema.ColumnDefault;
 import io.quorate.schema.ConversionVersion;
 import io.quorate.schema.IndexDefinition;
-import io.quorate.schema.RowExpressions;
 import io.quorate.schema.RowIdColumn;
 import io.quorate.schema.TableChange;
 import io.quorate.schema.TableDefinition;
@@ -93,8 +92,9 @@ public record AlterTable(TableName table, TableClauses clauses) implements DdlSt
         }
         if (clauses.contains(TableClause.RequireInstant.class)
                 && target.indexes().stream().anyMatch(index -> index.keyspaceId() == IndexDefinition.UNASSIGNED)) {
-            throw RowExpressions.ofChange(source, target).generatedColumns().stream()
-                            .anyMatch(Column::isVirtual)
+            throw new TableChange(source, target)
+                            .findChangedExpressions().generatedColumns().stream()
+                                    .anyMatch(Column::isVirtual)
                     ? SqlException.unsupported("computing a VIRTUAL column with ALGORITHM=INSTANT")
                     : new SqlException(
                             ErrorCode.ALTER_ALGORITHM_NOT_SUPPORTED,

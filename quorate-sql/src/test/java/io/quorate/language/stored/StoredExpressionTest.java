@@ -104,7 +104,8 @@ class StoredExpressionTest {
         RowConverter converter = new RowConverter(
                 source,
                 alterTable(source, "ADD (a LONGBLOB AS (data), b LONGBLOB AS (a), c LONGBLOB AS (b))"),
-                ZoneOffset.UTC);
+                ZoneOffset.UTC,
+                ConversionVersion.LATEST);
         byte[] row = new RowCodec(source).encodeRow(new Object[] {1L, new Binary(new byte[9 << 20])});
 
         assertThatThrownBy(() -> converter.convertRow(row, 0, row.length, new ByteWriter()))
@@ -166,7 +167,8 @@ class StoredExpressionTest {
 
     private static LongPredicate createFitTest(String actions) {
         TableDefinition source = createTable("n INT");
-        RowConverter converter = new RowConverter(source, alterTable(source, actions), ZoneOffset.UTC);
+        RowConverter converter =
+                new RowConverter(source, alterTable(source, actions), ZoneOffset.UTC, ConversionVersion.LATEST);
         return n -> {
             byte[] row = new RowCodec(source).encodeRow(new Object[] {1L, n});
             try {

@@ -6,9 +6,11 @@ import io.quorate.migration.pacing.Pacer;
 import io.quorate.migration.pacing.Throttle;
 import io.quorate.migration.shadow.ShadowLayout.Part;
 import io.quorate.migration.shadow.ShadowProgress.Phase;
+import io.quorate.schema.ConversionVersion;
 import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.RowNumberColumn;
 import io.quorate.schema.TableDefinition;
+import io.quorate.schema.codec.ValueCheck;
 import io.quorate.store.KeyspaceName;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -219,11 +221,11 @@ class ShadowBuilderPropertyTest {
                 random.nextBoolean(),
                 table,
                 source -> Stream.generate(() -> layouts.generateTarget(source))
-                        .filter(target ->
-                                ShadowLayout.fromPlan(new ShadowPlan(1, source, target, ZoneOffset.UTC))
-                                        .parts()
-                                        .stream()
-                                        .anyMatch(part -> part.identicalIndex() != null))
+                        .filter(target -> ShadowLayout.fromPlan(new ShadowPlan(
+                                        1, source, target, ZoneOffset.UTC, ValueCheck.NONE, ConversionVersion.LATEST))
+                                .parts()
+                                .stream()
+                                .anyMatch(part -> part.identicalIndex() != null))
                         .map(target -> assignIdenticalIndexes(source, target, keepsIndexes))
                         .findFirst()
                         .orElseThrow());
@@ -233,7 +235,8 @@ class ShadowBuilderPropertyTest {
     private static TableDefinition assignIdenticalIndexes(
             TableDefinition source, TableDefinition target, boolean keepsIndexes) {
         List<IndexDefinition> indexes = new ArrayList<>(target.indexes());
-        for (Part part : ShadowLayout.fromPlan(new ShadowPlan(1, source, target, ZoneOffset.UTC))
+        for (Part part : ShadowLayout.fromPlan(
+                        new ShadowPlan(1, source, target, ZoneOffset.UTC, ValueCheck.NONE, ConversionVersion.LATEST))
                 .parts()) {
             if (part.identicalIndex() instanceof KeyspaceName.Index(long sourceId)
                     && target.primaryKey().keyspaceId() != source.primaryKey().keyspaceId()) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.quorate.base.ByteWriter;
 import io.quorate.base.ErrorCode;
 import io.quorate.schema.Collation;
+import io.quorate.schema.ConversionVersion;
 import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.TableDefinition;
 import io.quorate.schema.codec.RowCodec;
@@ -120,7 +121,7 @@ class AlterTableTest {
                 .target();
         byte[] row = new RowCodec(source)
                 .encodeRow(new Object[] {1L, new Binary(Text.of("é").bytes())});
-        RowConverter converter = new RowConverter(source, target, ZoneOffset.UTC);
+        RowConverter converter = new RowConverter(source, target, ZoneOffset.UTC, ConversionVersion.LATEST);
         ByteWriter converted = new ByteWriter();
 
         converter.convertRow(row, 0, row.length, converted);

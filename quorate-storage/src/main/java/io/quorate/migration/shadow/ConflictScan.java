@@ -211,7 +211,8 @@ public final class ConflictScan implements AutoCloseable {
         List<SortBuffer> buffers =
                 uniqueKeys.stream().map(_ -> new SortBuffer()).toList();
         ShadowPlan plan = layout.plan();
-        RowConverter changeFinder = new RowConverter(plan.source(), plan.target(), plan.zone(), changeListener);
+        RowConverter changeFinder =
+                new RowConverter(plan.source(), plan.target(), plan.zone(), plan.conversionVersion(), changeListener);
         ByteWriter entry = new ByteWriter();
         long bufferedBytes = 0;
         try (WorkMeter meter = throttle.startTask();

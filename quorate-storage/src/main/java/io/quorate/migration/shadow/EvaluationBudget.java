@@ -33,7 +33,8 @@ final class EvaluationBudget {
     /** Calls {@code progressListener} after each costly image. */
     EvaluationBudget(ShadowPlan plan, Runnable progressListener) {
         this.progressListener = progressListener;
-        clock = RowExpressions.ofChange(plan.source(), plan.target()).isEmpty()
+        clock = RowExpressions.ofChange(plan.source(), plan.target(), plan.conversionVersion())
+                        .isEmpty()
                 ? null
                 : ManagementFactory.getThreadMXBean();
     }

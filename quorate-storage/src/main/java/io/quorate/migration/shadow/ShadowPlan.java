@@ -21,10 +21,6 @@ public record ShadowPlan(
         ZoneId zone,
         ValueCheck valueCheck,
         ConversionVersion conversionVersion) {
-    public ShadowPlan(long migrationId, TableDefinition source, TableDefinition target, ZoneId zone) {
-        this(migrationId, source, target, zone, ValueCheck.NONE, ConversionVersion.LATEST);
-    }
-
     public RowConverter createConverter() {
         return RowConverter.createChecked(source, target, zone, conversionVersion, valueCheck);
     }

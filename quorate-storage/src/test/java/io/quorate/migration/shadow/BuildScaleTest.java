@@ -11,8 +11,10 @@ import io.quorate.migration.pacing.Throttle;
 import io.quorate.migration.shadow.ShadowLayout.Part;
 import io.quorate.migration.sort.SortedRun;
 import io.quorate.platform.Directories;
+import io.quorate.schema.ConversionVersion;
 import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.TableDefinition;
+import io.quorate.schema.codec.ValueCheck;
 import io.quorate.store.Cursor;
 import io.quorate.store.GroupVersion;
 import io.quorate.store.Keyspace;
@@ -83,7 +85,8 @@ class BuildScaleTest {
         change = testedChange;
         try (TestNode startedNode = new TestNode(directory, ScaleTable.createTable(), createStoreOptions(128 << 20))) {
             node = startedNode;
-            plan = new ShadowPlan(1, node.getSource(), planTarget(), ZoneOffset.UTC);
+            plan = new ShadowPlan(
+                    1, node.getSource(), planTarget(), ZoneOffset.UTC, ValueCheck.NONE, ConversionVersion.LATEST);
             writer = createWriter(node::commitPayload);
             loadTable();
             openBuilder();

@@ -2,7 +2,9 @@ package io.quorate.migration.shadow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorate.schema.ConversionVersion;
 import io.quorate.schema.TableDefinition;
+import io.quorate.schema.codec.ValueCheck;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -32,7 +34,13 @@ final class BuildScenario implements AutoCloseable {
             UnaryOperator<TableDefinition> change,
             boolean writesUnfitRows) {
         node = new TestNode(directory, table);
-        plan = new ShadowPlan(1, node.getSource(), change.apply(node.getSource()), ZoneOffset.UTC);
+        plan = new ShadowPlan(
+                1,
+                node.getSource(),
+                change.apply(node.getSource()),
+                ZoneOffset.UTC,
+                ValueCheck.NONE,
+                ConversionVersion.LATEST);
         source = new ModelTable(plan.source());
         target = new ModelTable(plan.target());
         writer = new RandomWriter(

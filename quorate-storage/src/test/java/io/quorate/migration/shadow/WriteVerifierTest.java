@@ -9,8 +9,10 @@ import io.quorate.migration.shadow.BuildState.PartState;
 import io.quorate.schema.Collation;
 import io.quorate.schema.Column;
 import io.quorate.schema.ColumnType;
+import io.quorate.schema.ConversionVersion;
 import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.TableDefinition;
+import io.quorate.schema.codec.ValueCheck;
 import io.quorate.store.Batch;
 import java.nio.file.Path;
 import java.time.ZoneOffset;
@@ -67,7 +69,8 @@ class WriteVerifierTest {
         TableDefinition target = node.getSource()
                 .withIndexes(List.of(
                         primaryKey.withKeyspaceId(100), new IndexDefinition(101, "by_value", true, List.of(1))));
-        layout = ShadowLayout.fromPlan(new ShadowPlan(1, node.getSource(), target, ZoneOffset.UTC));
+        layout = ShadowLayout.fromPlan(
+                new ShadowPlan(1, node.getSource(), target, ZoneOffset.UTC, ValueCheck.NONE, ConversionVersion.LATEST));
         keyspaces = ShadowKeyspaces.open(node.getStore(), layout);
         verifier = new WriteVerifier(layout, keyspaces, () -> state);
         keyspaces.parts().forEach(keyspace -> keyspace.setWriteTracker(verifier.createTracker(keyspace)));
