@@ -79,12 +79,13 @@ final class ReadBenchmark implements AutoCloseable {
     }
 
     private String reportScenario(ReadScenario scenario) throws IOException, ExecutionException, InterruptedException {
+        Measurement result = measureAfterWarmUp(scenario);
+        // Second, because the compilation of the paced code would be a large part of its CPU time.
         ReadScenario control = scenario.toCachedControl();
         if (!controls.containsKey(control)) {
             controls.put(control, measureAfterWarmUp(control));
         }
         Measurement cached = controls.get(control);
-        Measurement result = measureAfterWarmUp(scenario);
         ReadUsage usage = result.usage();
         double readsPerRequest = (double) usage.blockReadCount() / result.getRequestCount();
         return ("requests_per_second=%.0f cpu_us=%.1f cached_cpu_us=%.1f miss_cpu_us=%.1f"

@@ -46,13 +46,13 @@ record ReadScenario(Map<String, String> settings) {
 
     /** Returns the same load on rows that are all cached, and so are read on the event loops. */
     ReadScenario toCachedControl() {
-        return parse("path=loop,keys=%d,rate=%s,loops=%s,connections=%s,range_percent=%s,millis=%d"
+        return parse("path=loop,keys=%d,rate=%s,loops=%s,connections=%s,range_percent=%s,millis=%s"
                 .formatted(
                         CACHED_KEY_COUNT,
                         getText("rate"),
                         getText("loops"),
                         getText("connections"),
                         getText("range_percent"),
-                        getNumber("millis") / 2));
+                        getText("millis")));
     }
 }
