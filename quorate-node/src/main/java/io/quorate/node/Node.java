@@ -30,6 +30,7 @@ import io.quorate.node.check.RewriteDelays;
 import io.quorate.node.disk.DiskManager;
 import io.quorate.node.disk.DiskMeter;
 import io.quorate.node.disk.WriteSizeEstimator;
+import io.quorate.node.event.EventReplicator;
 import io.quorate.node.identity.IdentityMonitor;
 import io.quorate.node.metrics.TrafficMonitor;
 import io.quorate.node.migration.MigrationService;
@@ -193,6 +194,10 @@ public final class Node implements AutoCloseable {
         SqlEngine engine = createSqlEngine(migrations.getDdlService());
         createdEngine.complete(engine);
 
+        EventReplicator eventReplicator = new EventReplicator(
+                options.config().group(),
+                new EventReplicator.Dependencies(
+                        store, events, driver.getReplica(), driver.getCommitService(), network));
         CheckService checks = new CheckService(
                 new CheckContext(
                         options.config().group(),
@@ -228,6 +233,7 @@ public final class Node implements AutoCloseable {
                         storage.getLogFiles()::getGroupId)));
         identity.start();
         startReplication(engine);
+        resources.register(eventReplicator.start());
         resources.register(disk).start();
         resources.register(checks).startTasks(migrations::isBuildRunning);
         resources.register(PeriodicTask.start(
@@ -235,7 +241,8 @@ public final class Node implements AutoCloseable {
         migrations.start();
         resources.register(imports);
         startSqlListener(engine, accounts, identity, routes);
-        startAdminServer(routes, checks, createAdminDependencies(checks, migrations, disk, imports, identity));
+        startAdminServer(
+                routes, checks, createAdminDependencies(checks, migrations, disk, imports, identity, eventReplicator));
         if (options.memoryProfile() == MemoryProfile.STANDARD) {
             WarmUpTask warmUp = resources.register(new WarmUpTask(
                     options.getDataDirectory().getWarmUpDirectory(),
@@ -319,7 +326,8 @@ public final class Node implements AutoCloseable {
             MigrationService migrations,
             DiskManager disk,
             ImportService imports,
-            IdentityMonitor identity) {
+            IdentityMonitor identity,
+            EventReplicator eventReplicator) {
         FaultInjection faults = options.faultInjectionEnabled() ? driver.getFaultInjection() : null;
         return new AdminService.Dependencies(
                 options.config(),
@@ -330,7 +338,7 @@ public final class Node implements AutoCloseable {
                 traffic,
                 drainMarker,
                 identity,
-                events::listEvents,
+                eventReplicator::listEvents,
                 () -> Stream.of(
                                 identity.listAlerts(),
                                 storage.listAlerts(),

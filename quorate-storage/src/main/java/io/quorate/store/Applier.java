@@ -137,7 +137,7 @@ public final class Applier {
                 case GROUP_VERSION -> raiseGroupVersion(index, GroupVersion.fromNumber(body.readByte()));
                 case RETENTION_HOLD -> changeRetentionHold(RetentionHold.Change.decode(body));
                 case ANCESTOR -> addAncestor(Ancestor.decodeEntry(body));
-                case MIGRATION, ACCOUNT, IMPORT, GROUP_NAME ->
+                case MIGRATION, ACCOUNT, IMPORT, GROUP_NAME, EVENTS ->
                     requireNonNull(handlers.get(kind), () -> "no handler for payload kind " + kind)
                             .applyEntry(index, body, batch);
             };

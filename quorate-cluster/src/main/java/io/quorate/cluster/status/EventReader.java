@@ -14,7 +14,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Collectors;
 
-/** Merges the event histories of a group's reachable nodes, each of which may have missed some events. */
+/** Merges the event histories of a group's reachable nodes, which differ while the group has no primary or is below version 4. */
 public final class EventReader {
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
 
@@ -29,19 +29,11 @@ public final class EventReader {
     }
 
     private static Collection<GroupEvent> readGroupEvents(AdminClient client, GroupView group) {
-        // The node that performed an operation knows its duration and cause; the others record it later.
-        Comparator<GroupEvent> preference = Comparator.comparing((GroupEvent event) -> event.durationMillis() == null)
-                .thenComparing(GroupEvent::time);
         List<GroupView.NodeView> reachable =
                 group.nodes().stream().filter(node -> node.status() != null).toList();
         return Parallel.mapAll(reachable, node -> readNodeEvents(client, node.member())).stream()
                 .flatMap(List::stream)
-                .collect(Collectors.toMap(
-                        GroupEvent::getKey,
-                        event -> event,
-                        (left, right) -> preference.compare(left, right) <= 0
-                                ? left.addObservations(right.observations())
-                                : right.addObservations(left.observations())))
+                .collect(Collectors.toMap(GroupEvent::getKey, event -> event, GroupEvent::mergeReport))
                 .values();
     }
 

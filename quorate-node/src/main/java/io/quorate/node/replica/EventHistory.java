@@ -38,6 +38,8 @@ public final class EventHistory implements AutoCloseable {
     private final ScheduledExecutorService saveExecutor = Executors.newScheduledThreadPool(
             0, Thread.ofPlatform().name("event-history").daemon().factory());
 
+    private volatile Runnable changeListener = () -> {};
+
     public EventHistory(Path file) {
         this.file = file;
         if (Files.exists(file)) {
@@ -70,6 +72,7 @@ public final class EventHistory implements AutoCloseable {
         }
         events.add(event);
         var _ = saveExecutor.schedule(this::saveEvents, SAVE_DELAY.toMillis(), TimeUnit.MILLISECONDS);
+        changeListener.run();
     }
 
     /** Records {@code event} now, and adds {@code observation} to it in the background, before it is saved. */
@@ -81,6 +84,12 @@ public final class EventHistory implements AutoCloseable {
 
     private synchronized void addObservation(GroupEvent event, String observation) {
         Collections.replaceAll(events, event, event.addObservations(List.of(observation)));
+        changeListener.run();
+    }
+
+    /** {@code listener} runs on the thread that changes the history, and must not block. */
+    public void setChangeListener(Runnable listener) {
+        changeListener = listener;
     }
 
     /** Returns the events, oldest first. */

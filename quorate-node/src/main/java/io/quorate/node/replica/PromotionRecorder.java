@@ -9,6 +9,7 @@ import io.quorate.replication.RoleState;
 import io.quorate.replication.message.Envelope;
 import io.quorate.replication.message.Message.FromPrimary;
 import java.time.Instant;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -71,7 +72,8 @@ final class PromotionRecorder {
                     commitIndex <= CREATION_ENTRY_COUNT ? "group created" : cause,
                     lastPrimaryEpoch == Long.MAX_VALUE ? null : getMillisSinceContact());
         } else if (state.role() == Role.REPLICA && newPrimary != null && state.epoch() > lastPrimaryEpoch) {
-            // Keeps the promotion in the group's history while the promoted node is down.
+            // Keeps the promotion in the group's history if the promoted node fails before it has replicated its own
+            // report.
             recordPromotion(state, commitIndex, "seen by %s: %s".formatted(node.id(), primaryLossCause), null);
         }
         if (newPrimary != null) {
@@ -97,7 +99,9 @@ final class PromotionRecorder {
                         Objects.requireNonNull(state.primary()).name(),
                         cause,
                         durationMillis,
-                        state.epoch()),
+                        state.epoch(),
+                        state.role() == Role.PRIMARY ? GroupEvent.Reporter.PARTICIPANT : GroupEvent.Reporter.OBSERVER,
+                        List.of()),
                 observation::formatText);
     }
 

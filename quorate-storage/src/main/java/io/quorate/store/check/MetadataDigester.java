@@ -10,12 +10,13 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
-/** Treats the databases, the table definitions, the accounts and the log history as the rows of one range. */
+/** Treats the databases, the table definitions, the accounts, the events and the log history as the rows of one range. */
 public final class MetadataDigester {
     /** The table id and keyspace id of that range. */
     public static final long ID = -1;
 
     public static final String ACCOUNT_PREFIX = "account/";
+    public static final String EVENT_PREFIX = "event/";
 
     private MetadataDigester() {}
 
@@ -32,9 +33,10 @@ public final class MetadataDigester {
                 .forEach(table -> records.put(
                         "table/" + table.id(), encodeRecord(writer -> DefinitionCodec.writeTable(table, writer))));
         view.listMetadata(ACCOUNT_PREFIX).forEach((user, record) -> records.put(ACCOUNT_PREFIX + user, record));
-        // The history is empty below group version 4, and too long to list its keys.
+        // The history and the events are empty below group version 4, and too long to list their keys.
         EntryDigest digest = addRecords(
                 addRecords(EntryDigest.EMPTY, records), view.getHistory().listRecords());
+        digest = addRecords(digest, view.listMetadata(EVENT_PREFIX));
         List<Long> keyHashes = detailed
                 ? records.keySet().stream()
                         .map(key -> EntryDigest.hashBytes(key.getBytes(UTF_8)))

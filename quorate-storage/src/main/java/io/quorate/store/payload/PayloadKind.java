@@ -15,7 +15,8 @@ public enum PayloadKind {
     IMPORT(7),
     RETENTION_HOLD(8),
     GROUP_NAME(9),
-    ANCESTOR(10);
+    ANCESTOR(10),
+    EVENTS(11);
 
     private static final List<PayloadKind> KINDS = List.of(values());
 
