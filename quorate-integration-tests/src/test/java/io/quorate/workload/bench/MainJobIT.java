@@ -3,6 +3,7 @@ package io.quorate.workload.bench;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.base.Deadline;
+import io.quorate.cluster.admin.WritePhaseHistogram;
 import io.quorate.testing.ClusterFixture;
 import io.quorate.workload.Check;
 import io.quorate.workload.group.GroupAdmin;
@@ -11,7 +12,9 @@ import io.quorate.workload.load.LoadSettings;
 import io.quorate.workload.load.TableWorkload;
 import io.quorate.workload.table.TableChange;
 import io.quorate.workload.table.TableShape;
+import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
@@ -20,11 +23,35 @@ import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import tools.jackson.databind.JsonNode;
 
-/** The second test leaves a migration unfinished. */
+/** The last test leaves a migration unfinished. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class MainJobIT {
     @RegisterExtension
     static final ClusterFixture CLUSTER = new ClusterFixture(1);
+
+    @Test
+    @Order(0)
+    void tracesWritesFromTheirStatementToTheirReply() throws SQLException {
+        CLUSTER.executeSql("g1", "CREATE DATABASE traced", "CREATE TABLE traced.t (id INT AUTO_INCREMENT PRIMARY KEY)");
+        GroupAdmin admin = CLUSTER.createAdmin("g1");
+        String primary = CLUSTER.waitForPrimary("g1");
+        String[] inserts =
+                Collections.nCopies(50, "INSERT INTO traced.t VALUES ()").toArray(String[]::new);
+        long startNanos = System.nanoTime();
+        WritePhaseHistogram histogram = WritePhaseHistogram.EMPTY;
+        // Statements are traced at random.
+        for (int round = 0; round < 100 && histogram.countWrites() == 0; round++) {
+            CLUSTER.executeSql("g1", inserts);
+            histogram = admin.findWritePhases(primary).orElseThrow().histogram();
+        }
+        double elapsedMillis = (System.nanoTime() - startNanos) / 1e6;
+
+        WriteBreakdown breakdown = WriteBreakdown.computeBreakdown(histogram).orElseThrow();
+        assertThat(histogram.computeMeanNanos(1)).containsKeys("execution", "batch", "fsync", "queue");
+        assertThat(breakdown.meanMs().get("total") * breakdown.tracedWrites()).isLessThan(elapsedMillis);
+        assertThat(admin.findMetrics(primary).orElseThrow().sumSeries("quorate_traced_writes_total"))
+                .isEqualTo((double) breakdown.tracedWrites());
+    }
 
     @Test
     @Order(1)
