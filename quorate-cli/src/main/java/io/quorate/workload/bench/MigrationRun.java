@@ -207,7 +207,10 @@ public final class MigrationRun {
     private void submitAlterTable() {
         do {
             executeAlterTable();
-        } while (statementEndNanos == Timing.NEVER && migrationFailure == null && isSubmissionLost());
+        } while (!Thread.currentThread().isInterrupted()
+                && statementEndNanos == Timing.NEVER
+                && migrationFailure == null
+                && isSubmissionLost());
     }
 
     private boolean isSubmissionLost() {
