@@ -1,6 +1,7 @@
 package io.quorate.migration;
 
 import io.quorate.migration.shadow.ShadowProgress;
+import io.quorate.store.GroupVersion;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,17 @@ public record BuildReport(
         long buildId, ShadowProgress progress, @Nullable Duration remainingTime) {
     public boolean isReady() {
         return progress.phase() == ShadowProgress.Phase.READY;
+    }
+
+    /** Returns this report as every node at {@code version} can decode it. */
+    public BuildReport adaptToVersion(GroupVersion version) {
+        if (version.isAtLeast(GroupVersion.V4) || progress.phase() != ShadowProgress.Phase.SUSPENDED) {
+            return this;
+        }
+        return new BuildReport(
+                buildId,
+                new ShadowProgress(ShadowProgress.Phase.BACKFILL, 0, 0, 0, progress.waitReason(), 0, null),
+                remainingTime);
     }
 
     public boolean isFailed() {

@@ -1,5 +1,6 @@
 package io.quorate.migration;
 
+import io.quorate.base.Deadline;
 import io.quorate.migration.pacing.RowLimits;
 import io.quorate.migration.shadow.ShadowBuilder;
 import io.quorate.migration.shadow.ShadowPlan;
@@ -10,6 +11,7 @@ import java.time.Duration;
 import java.time.ZoneId;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,10 +20,20 @@ import org.jspecify.annotations.Nullable;
  */
 final class LocalBuild {
     private static final ShadowProgress SUSPENDED_PROGRESS = new ShadowProgress(
-            ShadowProgress.Phase.BACKFILL, 0, 0, 0, "low disk space; the build restarts when it fits", 0, null);
+            ShadowProgress.Phase.SUSPENDED,
+            0,
+            0,
+            0,
+            "low disk space; the build was deleted, and restarts when it fits",
+            0,
+            null);
 
     /** A shorter wait at a cut-over costs less than staging writes, during which the node cannot become primary. */
     private static final Duration MAX_APPLY_BLOCK = Duration.ofSeconds(1);
+
+    private static final Duration ESTIMATE_LIFETIME = Duration.ofSeconds(5);
+
+    private record CachedEstimate(BuildEstimate estimate, Deadline expiry) {}
 
     private final Stage.Running stage;
     private final ZoneId zone;
@@ -37,6 +49,7 @@ final class LocalBuild {
     private volatile boolean isTimed;
 
     private volatile @Nullable ShadowBuilder builder;
+    private volatile @Nullable CachedEstimate cachedEstimate;
     private volatile long cutOverIndex;
     private long cutOverNanos;
     private boolean awaitsSnapshot;
@@ -150,6 +163,16 @@ final class LocalBuild {
     /** Returns the index of the committed cut-over that waits for this build, or 0. Thread-safe. */
     long getCutOverIndex() {
         return cutOverIndex;
+    }
+
+    /** Returns the last result of {@code source}, which reads the table's files, while that is recent. Thread-safe. */
+    BuildEstimate getRecentEstimate(Supplier<BuildEstimate> source) {
+        CachedEstimate cached = cachedEstimate;
+        if (cached == null || cached.expiry().isExpired()) {
+            cached = new CachedEstimate(source.get(), Deadline.after(ESTIMATE_LIFETIME));
+            cachedEstimate = cached;
+        }
+        return cached.estimate();
     }
 
     MigrationPlan getPlan() {

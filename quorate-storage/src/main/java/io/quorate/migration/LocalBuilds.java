@@ -112,7 +112,7 @@ public final class LocalBuilds implements AutoCloseable {
     }
 
     private long estimateRemainingBytes(LocalBuild build) {
-        return estimateBuild(build)
+        return build.getRecentEstimate(() -> estimateBuild(build))
                 .getRemainingBytes(build.createReport().progress().fraction());
     }
 

@@ -99,7 +99,11 @@ class MigrationDiskSpaceIT {
         table.runControl("throttle", "--max-rows-per-second=0").assertExitCode(0);
         table.waitForState(State.READY);
         waitUntil(
-                "show names the cause", () -> table.runControl("show").stdout().contains("low disk space"));
+                "show names the state and the cause",
+                () -> table.runControl("show")
+                        .stdout()
+                        .lines()
+                        .anyMatch(line -> line.matches(".* " + replica + " +suspended .*low disk space.*")));
 
         removeDiskLimits();
         table.waitUntilAllNodesAreReady();

@@ -60,6 +60,10 @@ public final class MigrationService implements AutoCloseable {
     private final GroupAccess group;
     private final LocalResources local;
     private final StepScheduler scheduler = new StepScheduler("migration-control", this::runStep);
+
+    /** Has its own thread, because its estimates read table files, and a node whose reports are late counts as unreachable. */
+    private final StepScheduler diskScheduler = new StepScheduler("migration-disk", this::adaptBuildsToDisk);
+
     private final MigrationWaiters waiters;
     private final PhaseLog phaseLog = new PhaseLog();
     private final LeftOutRecovery leftOutRecovery = new LeftOutRecovery();
@@ -157,12 +161,19 @@ public final class MigrationService implements AutoCloseable {
         });
         group.replica().addStateListener(scheduler::requestStep);
         scheduler.start();
+        diskScheduler.start();
+    }
+
+    private Duration adaptBuildsToDisk() {
+        local.diskSpace().adaptBuilds(builds);
+        return ReportExchange.IDLE_INTERVAL;
     }
 
     private Duration runStep() {
         long availableDiskBytes = local.diskSpace().getAvailableBytes();
         builds.measureSpeed();
-        reports.sendReport(availableDiskBytes, dryRunner.isScanning());
+        reports.sendReport(
+                availableDiskBytes, dryRunner.isScanning(), local.store().getGroupVersion());
         long epoch = group.commitService().getUnrestrictedEpoch();
         Migrations migrations = storedMigrations.getMigrations();
         drivers.advanceMigrations(epoch, migrations);
@@ -175,7 +186,7 @@ public final class MigrationService implements AutoCloseable {
         }
         waiters.failEndedEpochs(group.commitService()::getWritableEpoch);
         phaseLog.logEndedPhases(builds.listReports());
-        local.diskSpace().adaptBuilds(builds);
+        diskScheduler.requestStep();
         leftOutRecovery.recordSnapshotState(group.replica().isSnapshotPending(), System.nanoTime());
         builds.findBlockedCutOver().ifPresent(this::requestSnapshotIfFaster);
         return migrations.listUnfinished().isEmpty() && !local.store().hasStagedWrites() && !dryRunner.isScanning()
@@ -246,6 +257,7 @@ public final class MigrationService implements AutoCloseable {
     @Override
     public void close() {
         scheduler.close();
+        diskScheduler.close();
         waiters.failEndedEpochs(() -> CommitService.NO_EPOCH);
         builds.close();
     }

@@ -19,6 +19,7 @@ import io.quorate.replication.Member;
 import io.quorate.replication.NodeId;
 import io.quorate.replication.Role;
 import io.quorate.replication.RoleState;
+import io.quorate.store.GroupVersion;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -104,7 +105,7 @@ final class ReportExchange {
     }
 
     /** On the primary, also passes the write latency to the pacers if a build or a dry run uses them. */
-    void sendReport(long availableDiskBytes, boolean hasDryRun) {
+    void sendReport(long availableDiskBytes, boolean hasDryRun, GroupVersion version) {
         RoleState role = replica.getRoleState();
         Member self = replica.getMembership().findMember(replica.getNodeId());
         NodeId primary = role.primary();
@@ -120,6 +121,7 @@ final class ReportExchange {
                 replica.isSnapshotPending() || builds.findBlockedCutOver().isPresent();
         List<BuildReport> buildReports = builds.listReports().stream()
                 .filter(build -> !(withholdsReadiness && build.isReady()))
+                .map(build -> build.adaptToVersion(version))
                 .toList();
         Report report = new Report(
                 role.epoch(),

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.quorate.migration.BuildReport;
 import io.quorate.migration.shadow.ShadowProgress;
 import io.quorate.migration.shadow.ShadowProgress.Phase;
+import io.quorate.store.GroupVersion;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -25,6 +26,14 @@ class MigrationMessageTest {
     private static MigrationMessage.Report createReport(long buildId, Phase phase) {
         BuildReport build = new BuildReport(buildId, new ShadowProgress(phase, 0, 0, 0, null, 0, null), null);
         return new MigrationMessage.Report(1, 1, 0, buildId + 5, Duration.ZERO, 0, List.of(build));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"V3,BACKFILL", "V4,SUSPENDED"})
+    void reportsSuspendedBuildOnlyFromGroupVersion4(GroupVersion version, Phase expected) {
+        BuildReport build = createReport(10, Phase.SUSPENDED).builds().getFirst();
+
+        assertThat(build.adaptToVersion(version).progress().phase()).isEqualTo(expected);
     }
 
     @Test

@@ -45,6 +45,8 @@ public record ShadowProgress(
         BLOCKED,
         READY,
         /** A task keeps failing, or the build and one rebuild were invalid. A committed cut-over causes a snapshot request. */
-        FAILED
+        FAILED,
+        /** The node has deleted its build to free disk space, and builds again once that fits. */
+        SUSPENDED
     }
 }
