@@ -139,18 +139,29 @@ public final class UsageSampler {
 
     /**
      * Returns the increase of {@code counter} in a second. An interval in which the process restarted adds nothing, and a
-     * sample in which the counter is NaN is left out.
+     * sample in which the counter is NaN is left out. A range with fewer than two samples extends to the nearest ones.
      */
     private static double computeRate(
             NavigableMap<Long, Sample> samples, TimeRange range, ToDoubleFunction<Sample> counter) {
-        SortedMap<Long, Sample> selected = samples.subMap(range.startNanos(), range.endNanos());
-        double[] values = selected.values().stream()
-                .mapToDouble(counter)
-                .filter(Double::isFinite)
-                .toArray();
+        NavigableMap<Long, Double> known = new TreeMap<>();
+        samples.forEach((nanos, sample) -> known.put(nanos, counter.applyAsDouble(sample)));
+        known.values().removeIf(value -> !Double.isFinite(value));
+        if (known.isEmpty()) {
+            return 0;
+        }
+        NavigableMap<Long, Double> selected = known.subMap(range.startNanos(), true, range.endNanos(), false);
+        // The time in which the node was down counts for every counter, so that their ratios are right.
+        SortedMap<Long, ?> timed = samples.subMap(range.startNanos(), range.endNanos());
+        if (selected.size() < 2) {
+            long firstNanos = Objects.requireNonNullElse(known.floorKey(range.startNanos()), known.firstKey());
+            Long lastNanos = known.ceilingKey(Math.max(range.endNanos(), firstNanos + 1));
+            selected = known.subMap(firstNanos, true, Objects.requireNonNullElse(lastNanos, known.lastKey()), true);
+            timed = selected;
+        }
+        double[] values = selected.values().stream().mapToDouble(Double::doubleValue).toArray();
         double increase = IntStream.range(1, values.length)
                 .mapToDouble(index -> Math.max(0, values[index] - values[index - 1]))
                 .sum();
-        return values.length < 2 ? 0 : increase / Timing.toSeconds(selected.lastKey() - selected.firstKey());
+        return values.length < 2 ? 0 : increase / Timing.toSeconds(timed.lastKey() - timed.firstKey());
     }
 }

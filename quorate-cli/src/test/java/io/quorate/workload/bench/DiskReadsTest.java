@@ -30,6 +30,16 @@ class DiskReadsTest {
     }
 
     @Test
+    void usesTheNearestSamplesForAShortRange() {
+        addSample(0, 0, 0.0);
+        addSample(2, 16_000_000, 1000.0);
+        addSample(4, 800_000_000, 2000.0);
+
+        assertThat(UsageSampler.computeDiskReads(samples, new TimeRange(SECOND / 2, SECOND)))
+                .isEqualTo(new DiskReads(500, 1000L, 8_000_000, 2.0, 16_000L));
+    }
+
+    @Test
     void reportsUnknownFiguresAsNull() {
         assertThat(DiskReads.computeReads(100, 4000, 0, 0)).isEqualTo(new DiskReads(100, null, 4000, null, 40L));
         assertThat(DiskReads.computeReads(0, 4000, 1, 4000)).isEqualTo(new DiskReads(0, 1L, 4000, null, null));
