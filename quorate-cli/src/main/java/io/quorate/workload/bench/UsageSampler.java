@@ -158,7 +158,8 @@ public final class UsageSampler {
             selected = known.subMap(firstNanos, true, Objects.requireNonNullElse(lastNanos, known.lastKey()), true);
             timed = selected;
         }
-        double[] values = selected.values().stream().mapToDouble(Double::doubleValue).toArray();
+        double[] values =
+                selected.values().stream().mapToDouble(Double::doubleValue).toArray();
         double increase = IntStream.range(1, values.length)
                 .mapToDouble(index -> Math.max(0, values[index] - values[index - 1]))
                 .sum();

@@ -96,7 +96,7 @@ class MainJobIT {
         GroupAdmin admin = group.getAdmin();
         MigrationResult result;
         try (TableWorkload workload = createSettings(BenchSettings.NO_DEADLINE).loadTable(group.getEndpoints())) {
-            // The benchmark's statement waits behind this migration.
+            // The benchmark's statement attaches to this migration, which never cuts over.
             admin.startPostponedMigration("blocker", TableChange.MAIN_JOB.getStatement(), 0);
             result = MigrationRun.runOnTable(
                     group, createSettings(Deadline.after(Duration.ofSeconds(4))), workload, () -> {});
