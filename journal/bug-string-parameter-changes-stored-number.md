@@ -39,7 +39,7 @@ an invalid decimal that `IF` or `NULLIF` would show as its text; and an invalid 
 It can warn about an invalid number in an operand that Quorate skips, and the reverse. A parameter that is bound as a number keeps its own type.
 
 Of 22,506 statements from the fresh seeds 9,000 to 9,299, six differed, and five of those led to fixes. Three had the parameter '1e100', for which `DIV` gives 1292 in MySQL; in an exact context other than a comparison, a number of over 81 digits now gives 1235.
-In the last, Connector/J reads `IF(c, int_unsigned, ?)` with a string from 2^63 on as negative, because [the signedness at `PREPARE`](bug-prepared-result-has-wrong-signedness.md) is that for an integer parameter.
+In the last, Connector/J read `IF(c, int_unsigned, ?)` with a string from 2^63 on as negative, which has [its own fix](bug-prepared-result-has-wrong-signedness.md#a-string-or-null-beside-an-unsigned-column).
 
 **Tests.** `StringParameterTest`, and `StringParameterRun` in `ExpressionDifferentialIT`, which binds strings on both servers for each operator and function with a numeric argument.
-`ServerPair` required a string parameter of a select list to act as MySQL's literal, which was the bug. It now sends such strings to both servers as parameters, in half of the select lists, and integers as before in the others.
+`ServerPair` required a string parameter of a select list to act as MySQL's literal, which was the bug. It now sends such strings to both servers as parameters, in half of the select lists, and integers as before in all of them.

@@ -3,11 +3,13 @@ package io.quorate.differential;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.testing.ClusterFixture;
+import io.quorate.testing.ExpectedFailure;
 import io.quorate.testing.MysqlServer;
 import io.quorate.testing.SqlAssertions;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
@@ -84,6 +86,51 @@ class ExpressionDifferentialIT {
                             result -> assertThat(result.rows())
                                     .containsExactly(List.of("18446744073709551001", "-1", "18446744073709551000")));
         }
+    }
+
+    /** PREPARE describes each of these results as signed, which it is for an integer parameter. */
+    @Test
+    void sendsSelectedUnsignedValueThatDriverReadsCorrectly() throws SQLException {
+        try (Connection quorate = CLUSTER.connectToPrimary("g1")) {
+            SqlAssertions.executeSql(
+                    quorate,
+                    "CREATE DATABASE selection",
+                    "USE selection",
+                    "CREATE TABLE t (tiny TINYINT UNSIGNED, u INT UNSIGNED, b BIGINT UNSIGNED)",
+                    "INSERT INTO t VALUES (200, 4000000000, 1)");
+
+            for (String column : List.of("tiny", "u")) {
+                for (String form : List.of("COALESCE(?, %s)", "MAX(IFNULL(%s, ?))", "IF(b, %s, ?)")) {
+                    assertThat(queryWithParameter(quorate, form.formatted(column), null))
+                            .as(form)
+                            .isEqualTo(column.equals("u") ? "4000000000" : "200");
+                }
+            }
+            for (String expression : List.of(
+                    "IF(b, ?, u)", "GREATEST(tiny, ?)", "COALESCE(ABS(?), u) + 0", "CASE WHEN b THEN ? ELSE u END")) {
+                assertThat(queryWithParameter(quorate, expression, "18446744073709551615"))
+                        .as(expression)
+                        .contains("18446744073709551615");
+            }
+
+            assertThat(queryWithParameter(quorate, "NULLIF(?, b)", "18446744073709551615")).isEqualTo("error 1235");
+
+            assertThat(queryWithParameter(quorate, "CAST(COALESCE(?, u) * 2 AS UNSIGNED)", "9223372036854775807")).isEqualTo("18446744073709551614");
+
+            String product = queryWithParameter(quorate, "COALESCE(?, u) * 2", "9223372036854775807");
+            ExpectedFailure.assertStillFails(
+                    "bug-prepared-result-has-wrong-signedness",
+                    () -> assertThat(product).isEqualTo("18446744073709551614"));
+        }
+    }
+
+    private static String queryWithParameter(Connection connection, String expression, String parameter) {
+        Outcome outcome = new ParameterizedStatement(
+                        "SELECT " + expression + " FROM t", Collections.singletonList(parameter))
+                .executeOn(connection);
+        return outcome instanceof Outcome.Failure failure
+                ? "error " + failure.errorCode()
+                : ((Outcome.Rows) outcome).rows().getFirst().getFirst();
     }
 
     private static List<String> listJsonStatements(JsonGenerator json) {

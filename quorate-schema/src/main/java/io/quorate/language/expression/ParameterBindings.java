@@ -9,6 +9,7 @@ import io.quorate.schema.value.NumericText;
 import io.quorate.schema.value.Text;
 import io.quorate.schema.value.ValueFormat;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -31,8 +32,13 @@ public final class ParameterBindings {
         REFUSE
     }
 
-    public record Derivation(ParameterType type, InvalidText invalidText) {
+    /** With {@code widensAboveSignedRange}, an integer from 2^63 on is a DECIMAL although {@code type} is unsigned. */
+    public record Derivation(ParameterType type, InvalidText invalidText, boolean widensAboveSignedRange) {
         public static final Derivation STRING = new Derivation(ParameterType.STRING, InvalidText.KEEP);
+
+        public Derivation(ParameterType type, InvalidText invalidText) {
+            this(type, invalidText, false);
+        }
 
         public static Derivation of(ParameterType type) {
             return new Derivation(type, InvalidText.READ_UNAMBIGUOUS_PREFIX);
@@ -95,7 +101,7 @@ public final class ParameterBindings {
         return convertString(input, derivation);
     }
 
-    /** Gives a NULL {@code operand} its derived type, so that arithmetic on it does not give a DOUBLE. */
+    /** Gives a NULL {@code operand} its derived type, which then decides the type of the call that reads it. */
     public Expression assignTypeToNull(int index, Expression operand) {
         ParameterType type = derivations.getOrDefault(index, Derivation.STRING).type;
         return operand.isNullLiteral() && type.isNumeric()
@@ -110,7 +116,12 @@ public final class ParameterBindings {
         }
         Expression parsed = string.mapValue(
                         type.getColumnType(),
-                        (value, execution) -> type.parseValue(Conversions.getBytes(value), execution.getTimeZone()))
+                        (value, execution) -> {
+                            Object converted = type.parseValue(Conversions.getBytes(value), execution.getTimeZone());
+                            return derivation.widensAboveSignedRange && converted instanceof BigInteger integer
+                                    ? new BigDecimal(integer)
+                                    : converted;
+                        })
                 .cacheIfConstant();
         Object value = parsed.evaluate(context);
         ParameterType actualType = findActualType(type, value);

@@ -98,20 +98,47 @@ public final class ParameterDerivation {
                 }
             }
         }
+        boolean isDescribedAsSigned = isDescribedAsSigned(call, arguments);
         for (int index = 0; index < arguments.length; index++) {
             if (arguments[index] == null) {
                 Node node = nodes.get(index);
                 Role role = getRole(call, index);
-                propagateType(node, createDerivation(call, node, role, typedSiblings.get(role)), parameters);
+                Derivation derivation = createDerivation(call, node, role, typedSiblings.get(role));
+                boolean widensResult = isDescribedAsSigned && role == Role.RESULT;
+                propagateType(node, new Derivation(derivation.type(), derivation.invalidText(), widensResult), parameters);
                 Expression argument = binder.bindNode(node);
                 arguments[index] = node instanceof Node.Parameter parameter
-                                && (isArithmetic(call) || call.name().equals("NULLIF"))
+                                && (widensResult || isArithmetic(call) || call.name().equals("NULLIF"))
                         ? parameters.assignTypeToNull(parameter.index(), argument)
                         : argument;
             }
         }
         recordIntegerCall(call, arguments, parameters);
         return Arrays.asList(arguments);
+    }
+
+    /**
+     * Returns whether {@code call} is unsigned for a string or NULL, but signed for an integer parameter. PREPARE reports
+     * the latter, and Connector/J decodes every execution by it, so a result needs a type in which its highest bit is 0.
+     * {@code typedArguments} has null for each untyped argument.
+     */
+    private static boolean isDescribedAsSigned(Node.Call call, @Nullable Expression[] typedArguments) {
+        if (isArithmetic(call)) {
+            return false;
+        }
+        boolean isNullIfOfParameter = call.name().equals("NULLIF") && typedArguments[0] == null;
+        boolean hasUnsignedResult = false;
+        for (int index = 0; index < typedArguments.length; index++) {
+            Expression argument = typedArguments[index];
+            if (argument != null && !argument.isNullLiteral() && getRole(call, index) == Role.RESULT) {
+                if (ParameterType.of(argument.type()) != ParameterType.UNSIGNED
+                        || (argument.getKind().getByteWidth() == Long.BYTES && !isNullIfOfParameter)) {
+                    return false;
+                }
+                hasUnsignedResult = true;
+            }
+        }
+        return hasUnsignedResult;
     }
 
     /** A fraction in the parameter of {@code n + ?} must not change the type that a sibling of this call derives. */
