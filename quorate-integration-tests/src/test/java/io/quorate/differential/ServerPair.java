@@ -89,7 +89,15 @@ final class ServerPair {
      * @param context is added to the description of a difference
      */
     Outcome compareStatement(String sql, boolean prepared, String context) {
-        Outcome actual = executeOnQuorate(sql, prepared);
+        if (prepared && hasSelectListParameters(sql) && isSelectedForStringParameters(sql)) {
+            compareExecution(sql, true, true, context);
+        }
+        return compareExecution(sql, prepared, false, context);
+    }
+
+    /** With {@code bindsStrings}, both servers get the plain strings of a select list as parameters. */
+    private Outcome compareExecution(String sql, boolean prepared, boolean bindsStrings, String context) {
+        Outcome actual = executeOnQuorate(sql, prepared, bindsStrings);
         if (actual.hasErrorCode(ErrorCode.NOT_SUPPORTED.getNumber())) {
             report.addRefusal(((Outcome.Failure) actual).message());
             return actual;
@@ -100,7 +108,7 @@ final class ServerPair {
                 sql,
                 () -> rejectedValue
                         ? executeAndRollBack(mysql, referenceSql, true)
-                        : executeOnReference(referenceSql, prepared));
+                        : executeOnReference(referenceSql, prepared, bindsStrings));
         boolean rejectedParameter = PARAMETER_ERRORS.stream().anyMatch(expected::hasErrorCode);
         Exemption exemption = null;
         if (prepared && actual instanceof Outcome.Rows && expected.hasErrorCode(Outcome.Failure.UNREADABLE_ENUM)) {
@@ -234,9 +242,9 @@ final class ServerPair {
     }
 
     /** An integer as a parameter of a select list must act as the literal that MySQL gets. */
-    private Outcome executeOnQuorate(String sql, boolean prepared) {
+    private Outcome executeOnQuorate(String sql, boolean prepared, boolean bindsStrings) {
         return prepared && hasSelectListParameters(sql)
-                ? executeWithParameters(quorate, sql, bindsStrings(sql) ? SELECT_LIST_STRING : SELECT_LIST_INTEGER)
+                ? executeWithParameters(quorate, sql, bindsStrings ? SELECT_LIST_STRING : SELECT_LIST_INTEGER)
                 : executeStatement(quorate, sql, prepared);
     }
 
@@ -246,8 +254,8 @@ final class ServerPair {
                 && !sql.matches("(?s).*( AS \\w+|ROUND|TRUNCATE|FLOOR|CEIL|TIME|TIMESTAMP|TIMEDIFF|CONVERT_TZ)\\(.*");
     }
 
-    /** Selects half of the select lists, whose plain strings both servers get as parameters. */
-    private static boolean bindsStrings(String sql) {
+    /** Selects half of the select lists for an additional comparison with string parameters. */
+    private static boolean isSelectedForStringParameters(String sql) {
         return sql.chars().filter(Character::isDigit).count() % 2 == 0;
     }
 
@@ -258,8 +266,8 @@ final class ServerPair {
     }
 
     /** Under IGNORE, MySQL stores a negative parameter in an unsigned column as the maximum, but its literal as 0. */
-    private Outcome executeOnReference(String sql, boolean prepared) {
-        if (prepared && hasSelectListParameters(sql) && bindsStrings(sql)) {
+    private Outcome executeOnReference(String sql, boolean prepared, boolean bindsStrings) {
+        if (bindsStrings) {
             return executeWithParameters(mysql, sql, SELECT_LIST_STRING);
         }
         return prepared && sql.startsWith("INSERT IGNORE")
