@@ -48,6 +48,14 @@ record LayoutChange(Method method, boolean revertible, String clauses) {
                             + " MODIFY tokens VARCHAR(4000) CHARACTER SET utf8mb4 NOT NULL")
                     .withoutRevert());
 
+    /**
+     * Returns whether a revert passes {@code --accept-data-loss}. Without it, the revert checks every value and is always a
+     * rewrite, so the other methods would not run. The numbers of an added AUTO_INCREMENT column need the option.
+     */
+    boolean acceptsDataLossInRevert() {
+        return method != Method.REWRITE || clauses.contains("ADD COLUMN");
+    }
+
     private static LayoutChange ofMetadata(String clauses) {
         return new LayoutChange(Method.METADATA, true, clauses);
     }

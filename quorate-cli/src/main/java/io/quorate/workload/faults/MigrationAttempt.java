@@ -56,12 +56,12 @@ final class MigrationAttempt {
     }
 
     /** Returns the inverse of this attempt, which must have completed. */
-    MigrationAttempt createRevert(int originalGeneration) {
+    MigrationAttempt createRevert(int originalGeneration, boolean acceptDataLoss) {
         return new MigrationAttempt(
                 admin,
                 recorder,
                 new Key(MigrationApi.getRevertId(key.id), 1, originalGeneration),
-                () -> sendControl(Action.REVERT));
+                () -> admin.controlMigration(createControl(Action.REVERT).withAcceptDataLoss(acceptDataLoss)));
     }
 
     /** Repeats the request that starts the attempt until a primary answers it. */
@@ -161,10 +161,12 @@ final class MigrationAttempt {
     }
 
     private GroupMigration sendControl(Action action) {
+        return admin.controlMigration(createControl(action));
+    }
+
+    private ControlRequest createControl(Action action) {
         long maxRowsPerSecond = action == Action.THROTTLE ? THROTTLED_ROWS_PER_SECOND : 0;
-        // The revert of an added AUTO_INCREMENT column drops its numbers.
-        return admin.controlMigration(new ControlRequest(key.id, action, maxRowsPerSecond, key.attempt)
-                .withAcceptDataLoss(action == Action.REVERT));
+        return new ControlRequest(key.id, action, maxRowsPerSecond, key.attempt);
     }
 
     private GroupMigration waitForState(String description, Predicate<GroupMigration> condition) {
