@@ -113,9 +113,11 @@ class ExpressionDifferentialIT {
                         .contains("18446744073709551615");
             }
 
-            assertThat(queryWithParameter(quorate, "NULLIF(?, b)", "18446744073709551615")).isEqualTo("error 1235");
+            assertThat(queryWithParameter(quorate, "NULLIF(?, b)", "18446744073709551615"))
+                    .isEqualTo("error 1235");
 
-            assertThat(queryWithParameter(quorate, "CAST(COALESCE(?, u) * 2 AS UNSIGNED)", "9223372036854775807")).isEqualTo("18446744073709551614");
+            assertThat(queryWithParameter(quorate, "CAST(COALESCE(?, u) * 2 AS UNSIGNED)", "9223372036854775807"))
+                    .isEqualTo("18446744073709551614");
 
             String product = queryWithParameter(quorate, "COALESCE(?, u) * 2", "9223372036854775807");
             ExpectedFailure.assertStillFails(

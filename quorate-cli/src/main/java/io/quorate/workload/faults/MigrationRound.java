@@ -91,7 +91,8 @@ final class MigrationRound {
     private Remainder prepareRevert(MigrationAttempt original) {
         original.submit();
         original.finish();
-        MigrationAttempt revert = original.createRevert(source.generation(), source.getNextChange().acceptsDataLossInRevert());
+        MigrationAttempt revert = original.createRevert(
+                source.generation(), source.getNextChange().acceptsDataLossInRevert());
         return new Remainder(revert, List.of(revert::submit), () -> {
             // The fault may have cancelled the revert.
             if (!revert.finish()) {

@@ -114,14 +114,12 @@ public final class ParameterBindings {
         if (type == ParameterType.BIT_STRING) {
             throw SqlException.unsupported("bit operations on a parameter that is bound as a string; bind an integer");
         }
-        Expression parsed = string.mapValue(
-                        type.getColumnType(),
-                        (value, execution) -> {
-                            Object converted = type.parseValue(Conversions.getBytes(value), execution.getTimeZone());
-                            return derivation.widensAboveSignedRange && converted instanceof BigInteger integer
-                                    ? new BigDecimal(integer)
-                                    : converted;
-                        })
+        Expression parsed = string.mapValue(type.getColumnType(), (value, execution) -> {
+                    Object converted = type.parseValue(Conversions.getBytes(value), execution.getTimeZone());
+                    return derivation.widensAboveSignedRange && converted instanceof BigInteger integer
+                            ? new BigDecimal(integer)
+                            : converted;
+                })
                 .cacheIfConstant();
         Object value = parsed.evaluate(context);
         ParameterType actualType = findActualType(type, value);

@@ -105,10 +105,13 @@ public final class ParameterDerivation {
                 Role role = getRole(call, index);
                 Derivation derivation = createDerivation(call, node, role, typedSiblings.get(role));
                 boolean widensResult = isDescribedAsSigned && role == Role.RESULT;
-                propagateType(node, new Derivation(derivation.type(), derivation.invalidText(), widensResult), parameters);
+                propagateType(
+                        node, new Derivation(derivation.type(), derivation.invalidText(), widensResult), parameters);
                 Expression argument = binder.bindNode(node);
                 arguments[index] = node instanceof Node.Parameter parameter
-                                && (widensResult || isArithmetic(call) || call.name().equals("NULLIF"))
+                                && (widensResult
+                                        || isArithmetic(call)
+                                        || call.name().equals("NULLIF"))
                         ? parameters.assignTypeToNull(parameter.index(), argument)
                         : argument;
             }
