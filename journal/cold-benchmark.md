@@ -38,6 +38,8 @@ keeps about 3% of its files, far less than the 0.5 GiB that a node of 2 GiB has 
 In a migration of 500,000 rows on the same machine, the five evicting threads together used 0.04 cores, and the five that sample the nodes
 0.11. The report's `busy_threads` is higher, 0.06 to 0.29, because it is elapsed time. Their effect on latency on a quiet machine is not measured.
 
+The setting itself, 12 million rows with 1,536 MiB at a third of the peak load, has not been run with this benchmark.
+
 ## Counting disk reads
 
 Linux counts a process's bytes past the page cache, but not its reads; `syscr` includes sockets and cache hits. A counter in the node
