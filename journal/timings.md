@@ -1,0 +1,63 @@
+# Timings after release 0.2.0
+
+About 60 commits after 0.2.0 (e264f3f8) changed the path of a write: a commit time in every entry, a consistency check after a
+promotion, and typed parameters. None had been timed. This entry lists the whole-group runs that looked for their cost, and those of
+the collapse at 10 million rows. None is left out.
+
+Each series had a fresh 32-core virtual machine that ran nothing else (AMD EPYC, 128 GiB, one disk for five nodes). Two commits
+alternated, each with its own load generator, without a warm-up run; the tables are in the order of the runs. The host has other tenants.
+"Withheld" is the time that the virtual CPUs waited for the host's, summed over a run. A quiet run has under 5 s.
+
+## The main job with faults
+
+`bin/quorate bench main-job --t0 8s --cool-down 10s --format json`, 3 million rows:
+
+| Commit | Rows/s | Write p99 before → during, ms | Read p99 during, ms | Failover gap, ms | Failed limits | CPU, s | Withheld, s |
+|---|---|---|---|---|---|---|---|
+| e264f3f8 | 226,946 | 10.1 → 60.4 | 72.7 | 172 | Ratio 6.0; write window 63 ms; read window 78 ms | 1,677 | 105.8 |
+| 5dfba589 | 233,212 | 5.9 → 24.1 | 8.5 | 110 | Ratio 4.1; write window 26 ms | 1,588 | 17.3 |
+| e264f3f8 | 274,987 | 5.2 → 15.3 | 7.2 | 91 | Ratio 2.9 | 1,531 | 2.6 |
+| 5dfba589 | 253,697 | 5.6 → 14.9 | 6.1 | 111 | Ratio 2.7 | 1,551 | 1.6 |
+| e264f3f8 | 263,676 | 3.9 → 14.0 | 6.5 | 102 | Ratio 3.6 | 1,535 | 1.4 |
+| 5dfba589 | 253,984 | 4.3 → 15.6 | 5.2 | 112 | Ratio 3.6 | 1,541 | 0.7 |
+
+Every run passed all correctness checks; none was void and none valid. The later commit's median is 4% lower, inside the range of
+0.2.0. In the two quiet pairs it is 8% and 4% lower, with a failover gap 10 to 20 ms longer, so three runs do not exclude a small
+loss. It breaks no further limit, and was not bisected.
+
+## Ten million rows, on the disk and in memory
+
+`probes/trace-main-job --no-faults --no-verify --rows 10000000 --cool-down 2s --dir DIRECTORY`. The script, which is in these commits
+only, runs `bench main-job` and samples the disk and the threads. The two commits have the servers of 0.2.0 and differ only in the directory.
+
+| Commit | Files on | Rows/s | Write p99 before → during, ms | Withheld, s |
+|---|---|---|---|---|
+| 5bd4df79 | Disk | 174,067 | 569 → 7,256 | 214.4 |
+| 85eb572d | tmpfs | 470,113 | 4.9 → 9.1 | 4.2 |
+| 5bd4df79 | Disk | 225,083 | 86 → 1,417 | 3.0 |
+| 85eb572d | tmpfs | 473,466 | 5.1 → 9.0 | 1.4 |
+| 5bd4df79 | Disk | 227,528 | 43 → 846 | 2.4 |
+| 85eb572d | tmpfs | 491,804 | 4.9 → 7.9 | 1.1 |
+
+The collapse needs the disk: 3 to 4 of the five log writers were blocked in it on average. tmpfs is a diagnosis and no result, because it
+makes nothing durable.
+
+## Ten million rows, with paced compactions
+
+The same with `--cool-down 10s`, on the disk. a4605cdf was built after `probes/wire-compaction-pacer`.
+
+| Commit | Compactions | Rows/s | Write p99 before → during, ms | Withheld, s |
+|---|---|---|---|---|
+| c8ba80a1 | Unpaced | No result in 260 s | | 4,205 |
+| a4605cdf | Paced | 192,312 | 1,874 → failed requests | 496 |
+| c8ba80a1 | Unpaced | 139,902 | 230 → 7,399 | 559 |
+| a4605cdf | Paced | 198,529 | 487 → 6,174 | 266 |
+| c8ba80a1 | Unpaced | 177,050 | 258 → 11,300 | 423 |
+| a4605cdf | Paced | 168,406 | 62 → 1,106 | 201 |
+
+The host was overloaded throughout, and more so in the unpaced runs, so this series shows no gain. Pacing did not prevent the collapse.
+
+## What went wrong
+
+Omitting the warm-up run was meant to save time, since each run starts new processes. But the first run was the most disturbed one in
+all three series, and it always belongs to the older commit. That flatters the newer one: read the withheld time before comparing ranges.
