@@ -45,6 +45,19 @@ without work clears it, so short bursts of compactions stay in the idle class.
 | One build worker | 0.014 | 0.5 |
 | Six build workers | 0.085 | 0.8 |
 
+## On saturated nodes
+
+Three nodes on two cores each, with their table files evicted, under more load than they serve. Single runs on a loaded machine, so the figures only guide.
+
+| Code | Rows | Rows/s on each node | Processors of the build | Writes/s before, during | Reads/s before, during |
+|---|---|---|---|---|---|
+| 0.2.0 | 2.5 million | 14,000 to 23,000 | 0.03 to 0.05 | 12,300, 10,900 | 12,300, 11,600 |
+| Both changes | 2.5 million | 78,000 for the whole migration | Ended before the reading | 11,100, 9,600 | 11,200, 11,100 |
+| Both changes | 4 million | 73,000 to 104,000 | 0.13 to 0.23 | 9,100, 6,700 | 10,100, 9,000 |
+
+The target of 42,000 rows/s is met, but not that of at most 10% of the requests. Not measured: each change by itself (commit 4d8360ba has the script), the effect on the
+main job's latency ratio, and the floor of compactions on real nodes.
+
 ## Limits
 
 - Nice -10 needs `CAP_SYS_NICE` or an `RLIMIT_NICE` of 30. With 20 the floor ends at nice 0, and with less a build stays at nice 10.

@@ -24,3 +24,8 @@ covers only the time from the append to the acknowledgement.
   longer fsync is therefore `replication`; separating it would need a field in the protocol.
 - **The trace starts when an event loop reads the request.** Time in the socket, and the client's wait for a free connection, show only as the difference to the client's
   latency. Under overload that difference is most of it.
+
+## Cost
+
+A traced write makes four system calls for each attempt, and reads the collectors' totals at about six transitions; the others test a few null references. That is an estimated
+0.2 µs a write on average. It has not been measured; commit 4d8360ba has the script. The phases confirmed the cause of the [collapse](collapse-at-10-million-rows.md).
