@@ -27,7 +27,7 @@ a `BIGINT UNSIGNED` of 18446744073709551000 and the parameter 1. `COALESCE(i, ?)
 
 Only the last was built. Arithmetic on such a `DECIMAL` is exact where MySQL gives 1690, and `NULLIF(?, u)` of it gets 1235, as in 0.2.0.
 
-**Open.** Arithmetic on the result of such a call can still reach 2^63, as in `COALESCE(?, u) * 2` with '9223372036854775807'. Connector/J reads -2; the server's value and type are MySQL's.
-0.2.0 does that for NULL, and returned a rounded `DOUBLE` for a string. `CAST(... AS UNSIGNED)` avoids it.
+**Computed results.** Arithmetic on the result of such a call can still reach 2^63, as in `COALESCE(?, u) * 2` with '9223372036854775807'. Connector/J read -2; the server's value and type are MySQL's.
+0.2.0 does that for NULL, and returned a rounded `DOUBLE` for a string. `UnsignedResultGuard` now gives such a value error 1235, unless it is a table column or a `CAST`.
 
-**Test.** `ExpressionDifferentialIT.sendsSelectedUnsignedValueThatDriverReadsCorrectly` failed before, and has the expected failure.
+**Test.** `ExpressionDifferentialIT.sendsSelectedUnsignedValueThatDriverReadsCorrectly` failed before each of the two changes.

@@ -3,7 +3,6 @@ package io.quorate.differential;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.testing.ClusterFixture;
-import io.quorate.testing.ExpectedFailure;
 import io.quorate.testing.MysqlServer;
 import io.quorate.testing.SqlAssertions;
 import java.sql.Connection;
@@ -119,10 +118,11 @@ class ExpressionDifferentialIT {
             assertThat(queryWithParameter(quorate, "CAST(COALESCE(?, u) * 2 AS UNSIGNED)", "9223372036854775807"))
                     .isEqualTo("18446744073709551614");
 
-            String product = queryWithParameter(quorate, "COALESCE(?, u) * 2", "9223372036854775807");
-            ExpectedFailure.assertStillFails(
-                    "bug-prepared-result-has-wrong-signedness",
-                    () -> assertThat(product).isEqualTo("18446744073709551614"));
+            assertThat(queryWithParameter(quorate, "COALESCE(?, u) * 2", "9223372036854775807"))
+                    .isEqualTo("error 1235");
+            assertThat(queryWithParameter(quorate, "COALESCE(?, u) * 4000000000", null))
+                    .isEqualTo("error 1235");
+            assertThat(queryWithParameter(quorate, "COALESCE(?, u) * 2", "21")).isEqualTo("42");
         }
     }
 

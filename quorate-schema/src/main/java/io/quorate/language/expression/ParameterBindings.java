@@ -81,6 +81,13 @@ public final class ParameterBindings {
                 : integerCalls.getOrDefault(node, ParameterType.of(operand.type()));
     }
 
+    /** Returns whether a string or NULL makes a call unsigned that PREPARE has described as signed. */
+    public boolean changesSignedness() {
+        return derivations.entrySet().stream()
+                .filter(entry -> entry.getValue().widensAboveSignedRange)
+                .anyMatch(entry -> !(context.getParameter(entry.getKey()) instanceof Number));
+    }
+
     public boolean isBoundAsString(Node node) {
         return node instanceof Node.Parameter(int index)
                 && (context.getParameter(index) instanceof Text || context.getParameter(index) instanceof Binary);

@@ -89,7 +89,7 @@ public final class QueryPlanner {
     }
 
     public static QueryPlan planQuery(Statement.Select query, PlanningContext planning) {
-        return planQuery(query, planning, false);
+        return UnsignedResultGuard.guardResults(query, planQuery(query, planning, false), planning);
     }
 
     private static QueryPlan planQuery(Statement.Select query, PlanningContext planning, boolean isInsertSource) {

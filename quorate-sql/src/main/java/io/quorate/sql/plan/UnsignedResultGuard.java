@@ -1,0 +1,40 @@
+package io.quorate.sql.plan;
+
+import io.quorate.base.SqlException;
+import io.quorate.language.expression.Expression;
+import io.quorate.language.syntax.Node;
+import io.quorate.language.syntax.Statement;
+import io.quorate.language.syntax.TableSource;
+import java.math.BigInteger;
+import java.util.stream.IntStream;
+
+/** Refuses a result from 2^63 on that PREPARE may have described as signed, because Connector/J reads it as negative. */
+final class UnsignedResultGuard {
+    private UnsignedResultGuard() {}
+
+    static QueryPlan guardResults(Statement.Select query, QueryPlan plan, PlanningContext planning) {
+        if (!planning.binding().getParameters().changesSignedness()) {
+            return plan;
+        }
+        int[] positions = IntStream.range(0, plan.outputs().size())
+                .filter(position -> !hasFixedType(query, plan, position))
+                .toArray();
+        RowSource rows = (context, consumer) -> plan.rows().produceRows(context, row -> {
+            for (int position : positions) {
+                if (row[position] instanceof BigInteger value && value.bitLength() == Long.SIZE) {
+                    throw SqlException.unsupported(
+                            "a result from 2^63 on that is computed from a choice between a string or NULL parameter and an unsigned value; CAST it to UNSIGNED");
+                }
+            }
+            return consumer.test(row);
+        });
+        return new QueryPlan(plan.columns(), rows, plan.outputs(), plan.access());
+    }
+
+    private static boolean hasFixedType(Statement.Select query, QueryPlan plan, int position) {
+        Expression output = plan.outputs().get(position);
+        return (output.isTableColumn() && query.from() instanceof TableSource.Named)
+                || (query.items().size() == plan.outputs().size()
+                        && query.items().get(position).expression() instanceof Node.Cast);
+    }
+}
