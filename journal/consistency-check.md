@@ -33,7 +33,7 @@ Only the chosen options were built; the others were rejected by reasoning, witho
 - The command holds its own position, so it needs no state on the primary, survives failovers and ends with its process.
 
 **Backups.** Comparing the copy itself with other nodes would make a majority keep a checkpoint of one exact index for hours. The command instead
-runs a pass before the copy, and [another after it](bug-silent-damage-is-served.md) for damage that arises between the two. A pass can be answered from the block cache while the file is
+runs a pass before the copy, and [another after it](bugs/bug-silent-damage-is-served.md) for damage that arises between the two. A pass can be answered from the block cache while the file is
 corrupt, so a copy with a wrong block checksum makes the source verify its files.
 
 **Cost.** One million rows of 150 bytes with one index, small profile, one run each on a loaded machine. A replica's process used 4.8 s of CPU time for a pass

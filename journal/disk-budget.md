@@ -41,7 +41,7 @@ docs/disk-space.md lists its thresholds.
 
 ## Not solved
 
-If another program takes all space as soon as it is free, [the flush that must precede a drop cannot run](bug-drop-on-exhausted-disk.md).
+If another program takes all space as soon as it is free, [the flush that must precede a drop cannot run](bugs/bug-drop-on-exhausted-disk.md).
 
 ## Replay
 

@@ -1,8 +1,8 @@
 # The cluster file names a group's generation
 
 **Problem.** Two recoveries or restores of one group could both take writes, or the wrong one retired
-([sole member](bug-former-sole-member-stays-primary.md), [abandoned recovery](bug-abandoned-recovery-captures-routers.md),
-[restore by an earlier release](bug-earlier-release-restore-ranks-lower.md)). Nodes ranked them by clocks, sizes and signs of use, and five rounds of
+([sole member](bugs/bug-former-sole-member-stays-primary.md), [abandoned recovery](bugs/bug-abandoned-recovery-captures-routers.md),
+[restore by an earlier release](bugs/bug-earlier-release-restore-ranks-lower.md)). Nodes ranked them by clocks, sizes and signs of use, and five rounds of
 fixes each found a history that the ranking got wrong. The missing fact was the operator's choice, which nothing recorded.
 
 **Decision.** `group recover` and `backup restore` write `generation: NUMBER-GROUP_ID` into the cluster file. Each node reports the value of its own file.
@@ -26,14 +26,14 @@ A stray node can thus stop a group that 0.2.0 has recovered, until one line is a
 **Wrong guess.** The retirement by peer messages looked free of clocks, because a recovery from a member always has higher epochs. Since a successor lists all
 of the file's nodes from the start, an abandoned one with a fast clock is such a member too. A node that knows a named generation therefore ignores those messages.
 
-**The name.** Relay messages carry the group's name and id ([moved node](bug-moved-node-redirects-router.md)). The name is replicated together with the id,
+**The name.** Relay messages carry the group's name and id ([moved node](bugs/bug-moved-node-redirects-router.md)). The name is replicated together with the id,
 because a backup can be restored under another name. A node that has moved reaches no primary and replays no log, so each node also keeps the name in a file
 from its first contact with a primary. Flushing the record instead left a second after the creation of a group uncovered, in which `MovedNodeIT` once killed its node.
 
 **Cost.** The primary of a recovered group, and its nodes without a primary, read the others' status twice a second. Such a node's start waits about 1 s for silent hosts.
 0.2.0 refuses a file with the new key. A router closes the sessions of a replaced generation, and no longer needs a restart.
 
-**Limit.** A replaced majority whose hosts all have outdated files, and that reaches no node with a newer one, [still takes writes](bug-old-majority-writes-after-recovery.md).
+**Limit.** A replaced majority whose hosts all have outdated files, and that reaches no node with a newer one, [still takes writes](bugs/bug-old-majority-writes-after-recovery.md).
 So does the first start of a `--single-copy` restore in that state.
 
 **Tests.** `RepeatedRecoveryIT`, `GenerationChoiceTest`, `ServingPolicyTest`, `GenerationTrackerTest`, `RetirementScenarioTest` and `ClusterFileEditorTest`.

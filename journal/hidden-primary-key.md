@@ -11,7 +11,7 @@ entries, capture, checks and backups all identify a row by its key, so every tab
 |---|---|---|
 | A unique key on `NOT NULL` columns | Use a hidden key anyway | Not built. Scan order, `LIMIT` without `ORDER BY` and the numbers of a later `AUTO_INCREMENT` column would differ from InnoDB's. |
 | | Store the rows under that key | Chosen. `IndexDefinition.isPrimary` no longer follows from the name. |
-| Ids of existing rows when a key is dropped | Number them through the log, as in [row-numbering.md](row-numbering.md) | Only if [a key column is dropped](bug-dropped-key-values-stay-on-disk.md). There it took 3.7 times as long as the rewrite. |
+| Ids of existing rows when a key is dropped | Number them through the log, as in [row-numbering.md](row-numbering.md) | Only if [a key column is dropped](bugs/bug-dropped-key-values-stay-on-disk.md). There it took 3.7 times as long as the rewrite. |
 | | The bytes of the former key | Chosen. Conversion stays a function of the row, keeps the order, and needs no sort or duplicate check. A long former key stays long. |
 | Ids of inserted rows | The table's replicated counter | Not built. Such a table can also have an `AUTO_INCREMENT` column. |
 | | The epoch and a sequence | Not built. It is correct only if no restore or recovery ever lowers the epoch. |

@@ -16,7 +16,7 @@ built or timed.
   mutex and then write other rows. The next holder's reply must wait for that commit, or its plain reads miss those rows.
 - **A released lock goes to the first request, not the longest waiter,** and a request spins for 30 µs before it moves
   to a worker. Handing the lock to a parked thread would cost each later writer of a hot row a thread wake-up (about
-  45 µs each, see `sql-execution.md`). The price is that a waiter can be overtaken, [for 250 ms](bug-lock-waiter-starves.md).
+  45 µs each, see `sql-execution.md`). The price is that a waiter can be overtaken, [for 250 ms](bugs/bug-lock-waiter-starves.md).
 - **Scans did not merge pending images.** That would need a sorted, shared structure for every index, updated by every
   write. A scan locks the rows that it finds in applied data, and repeats if one has changed. The first version repeated
   at the first changed row, which is quadratic under concurrent writes; the second locked all candidates first.

@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A preallocated file, whose space other programs cannot take. It is released only for the duration of a write that may
- * need it (journal/bug-drop-on-exhausted-disk.md). Failures to resize it are only logged. Thread-safe.
+ * need it (journal/bugs/bug-drop-on-exhausted-disk.md). Failures to resize it are only logged. Thread-safe.
  */
 public final class SpaceReserve {
     public static final String FILE_NAME = "space-reserve";

@@ -8,7 +8,7 @@ public final class ExpectedFailure {
      * Passes only if {@code assertion} throws {@link AssertionError}. The caller runs the trigger first and passes just
      * the assertion of the right value, so that any other failure still fails the test.
      *
-     * @param bugName the name of the bug's file in {@code journal/}, without the extension
+     * @param bugName the name of the bug's file in {@code journal/bugs/}, without the extension
      */
     public static void assertStillFails(String bugName, Runnable assertion) {
         try {

@@ -8,7 +8,7 @@ import org.rocksdb.RocksDBException;
 
 /**
  * Delays compactions whose output may not fit on the disk. An open iterator keeps the input files of finished
- * compactions, so a series of small ones can take the size of a whole table (journal/bug-delete-exhausts-reserve.md).
+ * compactions, so a series of small ones can take the size of a whole table (journal/bugs/bug-delete-exhausts-reserve.md).
  * One thread at a time may use it.
  */
 public final class CompactionLimiter {

@@ -16,13 +16,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Detects that another program may have changed the RocksDB {@code directory} (journal/bug-silent-damage-is-served.md).
+ * Detects that another program may have changed the RocksDB {@code directory} (journal/bugs/bug-silent-damage-is-served.md).
  *
  * <p>Each open for writing creates a write-ahead log file with a new number. The store never writes to that file, so RocksDB
  * keeps it until the next open, and a crash leaves the same file as a shutdown.
  *
  * <p>Such an open also replaces the MANIFEST. A hard link keeps the store's own, which has the state at the last shutdown
- * or crash. An open that has left that state unchanged counts as none (journal/bug-snapshot-settles-no-majority.md).
+ * or crash. An open that has left that state unchanged counts as none (journal/bugs/bug-snapshot-settles-no-majority.md).
  */
 record ExternalOpenDetector(Path directory) {
     private static final Logger LOG = LoggerFactory.getLogger(ExternalOpenDetector.class);

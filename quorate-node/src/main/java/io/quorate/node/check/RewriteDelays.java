@@ -9,7 +9,7 @@ import java.util.function.LongSupplier;
 
 /**
  * On the primary: the tables whose comparison a rewrite has restarted. Their next rewrite waits before its cut-over while
- * that comparison advances (journal/bug-check-never-ends-under-rewrites.md). Thread-safe.
+ * that comparison advances (journal/bugs/bug-check-never-ends-under-rewrites.md). Thread-safe.
  */
 public final class RewriteDelays {
     /** Ends the delay of a check that has stalled or was abandoned. */

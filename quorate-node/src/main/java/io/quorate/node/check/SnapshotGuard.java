@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Withholds the reads of a snapshot's receiver for a bounded time, in which the primary compares it with the other nodes
- * (journal/bug-silent-damage-is-served.md). Thread-safe.
+ * (journal/bugs/bug-silent-damage-is-served.md). Thread-safe.
  */
 final class SnapshotGuard {
     private static final Logger LOG = LoggerFactory.getLogger(SnapshotGuard.class);

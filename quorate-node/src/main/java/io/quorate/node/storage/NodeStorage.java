@@ -106,7 +106,7 @@ public final class NodeStorage implements AutoCloseable {
                 recovered.appliedIndex());
     }
 
-    /** Undoes a start without the log's volume (journal/bug-unmounted-log-needs-recovery.md). */
+    /** Undoes a start without the log's volume (journal/bugs/bug-unmounted-log-needs-recovery.md). */
     private void returnQuarantinedTables(StorageIdFiles idFiles, StoreOptions options) throws IOException {
         Path idFile = idFiles.findQuarantinedIdFile().orElse(null);
         if (idFile == null) {

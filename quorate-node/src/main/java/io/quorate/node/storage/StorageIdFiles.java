@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Associates a node's tables with its log through an empty file of the same name in both directories
- * (journal/bug-foreign-tables-are-served.md). The name holds the owner and a random suffix, so damage to file contents
+ * (journal/bugs/bug-foreign-tables-are-served.md). The name holds the owner and a random suffix, so damage to file contents
  * cannot change either.
  */
 record StorageIdFiles(DataDirectory directory) {
