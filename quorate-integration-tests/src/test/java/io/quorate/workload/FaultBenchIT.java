@@ -22,6 +22,10 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the fault benchmark on the product, and on nodes that are patched with a defect which it must detect. */
 class FaultBenchIT {
+    /** Without this, a group that another defect has made lose committed entries can stop before the history is complete. */
+    private static final SeededDefect IGNORE_LOST_COMMITS = new SeededDefect(
+            "io.quorate.replication.message.NodeReport", "Math.max(commitIndex, appliedIndex)", "0");
+
     @TempDir
     private Path directory;
 
@@ -123,8 +127,8 @@ class FaultBenchIT {
                 "io.quorate.replication.Membership", "voterCount > 1 ? majority + 1 : majority", "majority");
 
         assertDetected(
-                defect,
-                Fault.RESTORED_MACHINE_IN_MAJORITY,
+                List.of(defect, IGNORE_LOST_COMMITS),
+                createSettings(Fault.RESTORED_MACHINE_IN_MAJORITY),
                 Promise.P1_ACKNOWLEDGED_WRITES_SURVIVE,
                 Promise.P5_REFUSAL_WITHOUT_MAJORITY);
     }
@@ -135,8 +139,8 @@ class FaultBenchIT {
                 "io.quorate.replication.Membership", "verifiedCount >= majority", "verifiedCount >= 2");
 
         assertDetected(
-                defect,
-                Fault.ISOLATE_PRIMARY_WITH_REPLICA,
+                List.of(defect, IGNORE_LOST_COMMITS),
+                createSettings(Fault.ISOLATE_PRIMARY_WITH_REPLICA),
                 Promise.P2_SINGLE_PRIMARY,
                 Promise.P5_REFUSAL_WITHOUT_MAJORITY,
                 Promise.LINEARIZABLE_PRIMARY);
