@@ -23,8 +23,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** Runs the fault benchmark on the product, and on nodes that are patched with a defect which it must detect. */
 class FaultBenchIT {
     /** Without this, a group that another defect has made lose committed entries can stop before the history is complete. */
-    private static final SeededDefect IGNORE_LOST_COMMITS = new SeededDefect(
-            "io.quorate.replication.message.NodeReport", "Math.max(commitIndex, appliedIndex)", "0");
+    private static final SeededDefect IGNORE_LOST_COMMITS =
+            new SeededDefect("io.quorate.replication.message.NodeReport", "Math.max(commitIndex, appliedIndex)", "0");
 
     @TempDir
     private Path directory;

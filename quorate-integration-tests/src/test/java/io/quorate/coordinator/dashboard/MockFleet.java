@@ -81,7 +81,9 @@ final class MockFleet implements AutoCloseable {
         GroupConfig group = cluster.getGroup(node.group());
         List<NodeConfig> running =
                 group.nodes().stream().filter(servers::containsKey).toList();
-        GroupViewBuilder view = new GroupViewBuilder(group.name()).setIdPrefix(group.name() + "-n");
+        GroupViewBuilder view = new GroupViewBuilder(group.name())
+                .setIdPrefix(group.name() + "-n")
+                .setVersions(4, 4, 1, 2, 3, 4, 5);
         if (running.size() < 3) {
             view.setState(NodeStatus.State.NO_PRIMARY, 1, 2, 3, 4, 5);
         } else {
