@@ -21,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.LocalDateTime;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -116,9 +117,7 @@ final class ApplyBenchmark {
             applyNanos -= readThreadCpuNanos();
             for (int start = 0; start < chunk.size(); start += batchSize) {
                 long startNanos = System.nanoTime();
-                chunk.subList(start, Math.min(start + batchSize, chunk.size()))
-                        .forEach(payload -> store.getApplier().apply(++logIndex, payload));
-                store.getApplier().writeBatch();
+                applyBatch(chunk.subList(start, Math.min(start + batchSize, chunk.size())));
                 longestBatchNanos = Math.max(longestBatchNanos, System.nanoTime() - startNanos);
             }
             applyNanos += readThreadCpuNanos();
@@ -127,6 +126,16 @@ final class ApplyBenchmark {
         System.out.printf(
                 "%s: apply_ns=%d background_ns=%d longest_batch_ms=%d%n",
                 phase, applyNanos / writeCount, backgroundNanos / writeCount, longestBatchNanos / 1_000_000);
+    }
+
+    void applyBatch(List<byte[]> payloads) {
+        payloads.forEach(payload -> store.getApplier().apply(++logIndex, payload));
+        store.getApplier().writeBatch();
+    }
+
+    /** Returns the last customer of every row that was inserted, by row id. */
+    int[] getCustomerIds() {
+        return Arrays.copyOf(customerIds, rowCount);
     }
 
     private void measureReads() {
@@ -181,15 +190,20 @@ final class ApplyBenchmark {
         return createPayload(before, encodeRow(id));
     }
 
-    /** Half of the ids are uniform; the others have a frequency inverse to their rank, and are scattered. */
     private int chooseRow() {
+        return chooseRow(random, rowCount);
+    }
+
+    /** Half of the ids are uniform; the others have a frequency inverse to their rank, and are scattered. */
+    static int chooseRow(SplittableRandom random, int rowCount) {
         long rank = (long) Math.pow(rowCount, random.nextDouble());
         return random.nextBoolean()
                 ? random.nextInt(rowCount)
                 : (int) (rank * 2_654_435_761L % Integer.highestOneBit(rowCount));
     }
 
-    private byte[] encodeRow(int id) {
+    /** Returns null for a deleted row. */
+    byte[] encodeRow(int id) {
         if (revisions[id] == 0) {
             return null;
         }
