@@ -68,7 +68,8 @@ final class RocksOptions implements AutoCloseable {
     /** Returns a cache for both blocks and memtables, so that blocks can use what the memtables leave free. */
     static Cache createCache(StoreOptions options) {
         RocksDB.loadLibrary();
-        return new HyperClockCache(options.blockCacheBytes() + options.writeBufferBytes(), 0, -1, false);
+        return new HyperClockCache(
+                Long.getLong("reads.cacheBytes", options.blockCacheBytes() + options.writeBufferBytes()), 0, -1, false);
     }
 
     /** Deletes obsolete files in steps, because freeing many blocks at once delays the fsyncs of the log. */
@@ -84,6 +85,7 @@ final class RocksOptions implements AutoCloseable {
     private static DBOptions createDatabaseOptions(StoreOptions options) {
         return new DBOptions()
                 .setCreateIfMissing(true)
+                .setUseDirectReads(Boolean.getBoolean("reads.direct"))
                 // Without a write-ahead log, only an atomic flush keeps the applied index consistent with the data.
                 .setAtomicFlush(true)
                 .setAvoidFlushDuringShutdown(true)
@@ -114,7 +116,10 @@ final class RocksOptions implements AutoCloseable {
                 .setArenaBlockSize(memtableBytes / 256)
                 .setMaxWriteBufferNumber(8)
                 // Migrations wait for flushes, whose files are soon rewritten. The last type covers all other levels.
-                .setCompressionPerLevel(List.of(CompressionType.NO_COMPRESSION, CompressionType.LZ4_COMPRESSION))
+                .setCompressionPerLevel(Boolean.getBoolean("reads.blockAlign")
+                        ? List.of(CompressionType.NO_COMPRESSION)
+                        : List.of(CompressionType.NO_COMPRESSION, CompressionType.LZ4_COMPRESSION))
+                .setCompressionType(CompressionType.NO_COMPRESSION)
                 .setMaxBytesForLevelBase(options.baseLevelBytes())
                 .setTargetFileSizeBase(options.fileBytes())
                 .setOptimizeFiltersForHits(true)
@@ -131,8 +136,12 @@ final class RocksOptions implements AutoCloseable {
                 // A later RocksDB may default to a format that the direct reader refuses.
                 .setFormatVersion(FlushedFiles.MAX_FORMAT_VERSION)
                 .setChecksumType(ChecksumType.kXXH3)
+                .setBlockAlign(Boolean.getBoolean("reads.blockAlign"))
+                .setBlockSize(Long.getLong("reads.blockBytes", 4096))
+                .setSuperBlockAlignmentSize(Long.getLong("reads.superBlockBytes", 0))
+                .setSuperBlockAlignmentSpaceOverheadRatio(Long.getLong("reads.paddingDivisor", 4))
                 .setBlockCache(cache)
-                .setFilterPolicy(bloomFilter)
+                .setFilterPolicy(Boolean.getBoolean("reads.noFilters") ? null : bloomFilter)
                 // A cache miss reads 4 KiB of a file's index or filter instead of all of it (journal/memory-budget.md).
                 .setIndexType(IndexType.kTwoLevelIndexSearch)
                 .setPartitionFilters(true)

@@ -54,22 +54,31 @@ final class ReadBenchmark implements AutoCloseable {
     private final Map<ReadScenario, Measurement> controls = new HashMap<>();
     private final ReadDataset dataset;
     private final Store store;
+    private final PrototypeState state;
+    private final Map<Integer, MultiGetReadPath.Batcher> batchers = new HashMap<>();
     private final TableDefinition table;
 
     ReadBenchmark(ReadDataset dataset) {
         this.dataset = dataset;
         store = dataset.openStore();
         table = ReadDataset.getTable(store);
+        state = new PrototypeState(store, ReadDataset.getStoreOptions(dataset.getRowCount()));
     }
 
     static void main(String[] arguments) throws IOException, RocksDBException, ExecutionException, InterruptedException {
         List<String> scenarios = Arrays.asList(arguments).subList(2, arguments.length);
-        scenarios.forEach(ReadScenario::parse);
         ReadDataset dataset = ReadDataset.openOrCreate(Path.of(arguments[0]), Integer.parseInt(arguments[1]));
         try (ReadBenchmark benchmark = new ReadBenchmark(dataset)) {
-            benchmark.table.indexes().forEach(index -> System.out.println(benchmark.describeLevels(index)));
-            var _ = benchmark.measureScenario(ReadScenario.parse(WARM_UP));
+            if (scenarios.isEmpty()) {
+                benchmark.table.indexes().forEach(index -> System.out.println(benchmark.describeLevels(index)));
+                System.out.println(benchmark.state.rowTree + "\n" + benchmark.state.indexTree);
+            }
             for (String scenario : scenarios) {
+                if (scenario.startsWith("+")) {
+                    // Warms the caches and the compiler.
+                    var _ = benchmark.measureScenario(ReadScenario.parse(scenario.substring(1)));
+                    continue;
+                }
                 System.out.println(scenario + ": " + benchmark.reportScenario(ReadScenario.parse(scenario)));
             }
         }
@@ -84,8 +93,13 @@ final class ReadBenchmark implements AutoCloseable {
         Measurement result = measureAfterWarmUp(scenario);
         ReadUsage usage = result.usage();
         double readsPerRequest = (double) usage.blockReadCount() / result.getRequestCount();
-        return ("requests_per_second=%.0f cpu_us=%.1f cached_cpu_us=%.1f miss_cpu_us=%.1f"
- + " miss_machine_cpu_us=%.1f reads_per_request=%.2f reads_per_row=%.2f bytes_per_row=%.0f bytes_per_read=%.0f point_us=%s range_us=%s")
+        if (Boolean.getBoolean("reads.counts")) {
+            System.out.println(Arrays.stream(PrototypeState.Counter.values())
+                    .map(counter -> counter + "=" + counter.total.sum())
+                    .collect(Collectors.joining(" ")));
+        }
+        // Requests/s, CPU, cached CPU, CPU a miss, machine CPU a miss, reads a request, bytes a read, batch size, latencies.
+        return "%.0f %.1f %.1f %.1f %.0f %.2f %.0f %.1f %s %s"
                 .formatted(
                         result.getRequestCount() * 1e9 / usage.elapsedNanos(),
                         result.getCpuMicrosPerRequest(),
@@ -93,9 +107,9 @@ final class ReadBenchmark implements AutoCloseable {
                         (result.getCpuMicrosPerRequest() - cached.getCpuMicrosPerRequest()) / readsPerRequest,
                         (result.getMachineMicrosPerRequest() - cached.getMachineMicrosPerRequest()) / readsPerRequest,
                         readsPerRequest,
-                        (double) usage.blockReadCount() / result.rowCount(),
-                        (double) usage.diskBytes() / result.rowCount(),
                         (double) usage.diskBytes() / usage.blockReadCount(),
+                        (double) PrototypeState.Counter.SUBMITTED_READS.total.sum()
+                                / Math.max(1, PrototypeState.Counter.SUBMISSIONS.total.sum()),
                         formatPercentiles(result.pointNanos()),
                         formatPercentiles(result.rangeNanos()));
     }
@@ -103,6 +117,7 @@ final class ReadBenchmark implements AutoCloseable {
     private Measurement measureAfterWarmUp(ReadScenario scenario)
             throws IOException, ExecutionException, InterruptedException {
         var _ = measureScenario(scenario, scenario.getDuration().dividedBy(3));
+        Arrays.stream(PrototypeState.Counter.values()).forEach(counter -> counter.total.reset());
         return measureScenario(scenario);
     }
 
@@ -148,6 +163,14 @@ final class ReadBenchmark implements AutoCloseable {
         return switch (scenario.getText("path")) {
             case "worker" -> listener -> new BlockingReadPath(store, workers, listener);
             case "loop" -> listener -> new BlockingReadPath(store, Runnable::run, listener);
+            case "own", "retry" -> listener -> new AsynchronousReadPath(state, scenario, workers, listener);
+            case "miss-worker" ->
+                listener -> new MultiGetReadPath(state, null, new BlockingReadPath(store, workers, listener), listener);
+            case "multiget" -> {
+                var batcher = batchers.computeIfAbsent(
+                        scenario.getNumber("threads"), count -> new MultiGetReadPath.Batcher(state, count));
+                yield listener -> new MultiGetReadPath(state, batcher, null, listener);
+            }
             default ->
                 throw new IllegalArgumentException("path=%s, expected worker or loop".formatted(scenario.getText("path")));
         };

@@ -7,14 +7,21 @@ import java.util.Map;
 /** The settings of one measurement of {@link ReadBenchmark}. */
 record ReadScenario(Map<String, String> settings) {
     /** A {@code rate} of 0 saturates the path. A {@code keys} of 0 stands for all rows. */
-    private static final Map<String, String> DEFAULTS = Map.of(
+    private static final Map<String, String> DEFAULTS = addPrototypeDefaults(Map.of(
             "path", "worker",
             "rate", "12500",
             "loops", "4",
             "connections", "128",
             "range_percent", "10",
             "keys", "0",
-            "millis", "5000");
+            "millis", System.getProperty("reads.millis", "5000")));
+
+    private static Map<String, String> addPrototypeDefaults(Map<String, String> defaults) {
+        Map<String, String> all = new HashMap<>(defaults);
+        all.putAll(Map.of("io", "uring", "probe", "0", "filters", "1", "row_blocks", "0", "direct", "1"));
+        all.putAll(Map.of("sector", "4096", "delay", "0", "tick", "0", "threads", "2"));
+        return all;
+    }
 
     private static final int CACHED_KEY_COUNT = 256;
 

@@ -37,7 +37,7 @@ record ReadUsage(long elapsedNanos, long cpuNanos, long machineCpuNanos, long bl
                 nowNanos,
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime(),
                 nowNanos * (cpuLines.size() - 1) - idleTicks * NANOS_PER_TICK,
-                counters.get("syscr"),
+                counters.get("syscr") + PrototypeState.ASYNCHRONOUS_READ_COUNT.sum(),
                 counters.get("read_bytes"));
     }
 

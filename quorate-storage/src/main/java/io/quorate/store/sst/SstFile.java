@@ -44,7 +44,7 @@ final class SstFile implements Closeable {
     private ByteBuffer window = ByteBuffer.allocate(0);
     private final ByteWriter decompressed = new ByteWriter(0);
     private long windowOffset;
-    private int checksumSalt;
+    int checksumSalt;
 
     SstFile(Path path, long size, FileAccess access) throws IOException {
         this.access = access;

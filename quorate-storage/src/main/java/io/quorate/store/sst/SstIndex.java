@@ -75,7 +75,7 @@ final class SstIndex {
         return blocks;
     }
 
-    private static boolean isSet(Map<String, byte[]> properties, String name) {
+    static boolean isSet(Map<String, byte[]> properties, String name) {
         return properties.getOrDefault(name, ZERO)[0] != 0;
     }
 
@@ -87,7 +87,7 @@ final class SstIndex {
         return BlockHandle.readFrom(new ByteReader(handle));
     }
 
-    private static Map<String, byte[]> readMetaBlock(SstFile file, BlockHandle handle) throws IOException {
+    static Map<String, byte[]> readMetaBlock(SstFile file, BlockHandle handle) throws IOException {
         Map<String, byte[]> entries = new HashMap<>();
         ByteWriter entry = new ByteWriter();
         for (ByteReader block = file.readEntries(handle); block.hasRemaining(); ) {
