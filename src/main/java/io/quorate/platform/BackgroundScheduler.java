@@ -107,6 +107,11 @@ public final class BackgroundScheduler {
         return Long.parseLong(thread.toFile().getName());
     }
 
+    /** For a worker process, which has no instance and always yields. */
+    public static void assumeSpareTime() {
+        hasSpareTime = true;
+    }
+
     /** Returns whether the threads of normal priority have recently left some of the processor time unused. */
     public static boolean hasSpareTime() {
         return hasSpareTime;

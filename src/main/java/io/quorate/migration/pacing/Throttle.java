@@ -37,6 +37,8 @@ public final class Throttle {
     private volatile boolean cancelled;
     private volatile boolean isDiskSpaceLow;
     private volatile FileAccess fileAccess = FileAccess.CACHED;
+    private volatile int fixedTaskCount;
+    private volatile int fixedRangeBytes;
     private int runningTaskCount;
 
     public Throttle(Pacer pacer) {
@@ -64,6 +66,22 @@ public final class Throttle {
     /** While disk space is low no task starts, even if the build is urgent. */
     public void setDiskSpaceLow(boolean isLow) {
         isDiskSpaceLow = isLow;
+    }
+
+    /** Runs {@code count} tasks at once whatever the pacer's budget is, or follows the budget if it is 0. */
+    public void setFixedTaskCount(int count) {
+        fixedTaskCount = count;
+    }
+
+    public void setFixedRangeBytes(int byteCount) {
+        fixedRangeBytes = byteCount;
+    }
+
+    /** Returns the bytes that an output file writes to the disk at once. */
+    public int getRangeBytes() {
+        return fixedRangeBytes > 0
+                ? fixedRangeBytes
+                : WritebackQueue.computeRangeBytes(isUrgent() ? 1 : pacer.getBudgetSurplus());
     }
 
     public void setFileAccess(FileAccess access) {
@@ -182,7 +200,12 @@ public final class Throttle {
     public synchronized boolean canStartTask() {
         checkNotCancelled();
         Controls controls = state.controls();
-        return !controls.paused() && !isDiskSpaceLow && (controls.urgent() || runningTaskCount <= pacer.getBudget());
+        return !controls.paused()
+                && !isDiskSpaceLow
+                && (controls.urgent()
+                        || (fixedTaskCount > 0
+                                ? runningTaskCount < fixedTaskCount
+                                : runningTaskCount <= pacer.getBudget()));
     }
 
     /** Starts a task for which {@link #canStartTask} has returned true. */
@@ -206,12 +229,18 @@ public final class Throttle {
             sliceStartNanos = System.nanoTime();
         }
 
+        /** Charges the work of a task that ran in another process, and blocks as long as the limits require. */
+        public void chargeExternalWork(long workNanos) {
+            if (!isUrgent()) {
+                long delayNanos = pacer.chargeWork(fixedTaskCount > 0 ? 0 : workNanos, System.nanoTime());
+                // The task has already taken that long.
+                sleep(delayNanos - workNanos);
+            }
+        }
+
         /** Creates an output file of the task, replacing that of an interrupted attempt. */
         public PacedFile createFile(Path path) throws IOException {
-            return new PacedFile(
-                    path,
-                    fileAccess,
-                    () -> WritebackQueue.computeRangeBytes(isUrgent() ? 1 : pacer.getBudgetSurplus()));
+            return new PacedFile(path, fileAccess, Throttle.this::getRangeBytes);
         }
 
         /** Records that the task processed one entry of {@code byteCount} bytes. */

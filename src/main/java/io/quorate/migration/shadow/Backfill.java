@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Scans the source table, converts its rows and computes the digests that the parts must have. Rows that keep their
@@ -24,7 +25,6 @@ final class Backfill implements Pass {
     private final BuildContext context;
     private final Task.Kind kind;
     private final Keyspace source;
-    private final List<Part> parts;
     private final Queue<SortBuffer[]> idleBuffers = new ConcurrentLinkedQueue<>();
     private final InitialSource initialSource;
 
@@ -34,7 +34,6 @@ final class Backfill implements Pass {
         this.kind = kind;
         this.initialSource = initialSource;
         source = context.keyspaces().source();
-        parts = context.layout().parts();
     }
 
     @Override
@@ -76,19 +75,31 @@ final class Backfill implements Pass {
             execution.readRange(
                     source,
                     false,
-                    rows -> execution.writeFiles(rowSink -> copyRows(rows, rowSink, !digestsSeparately, execution)));
+                    rows -> execution.writeFiles(
+                            rowSink -> copyRows(rows, rowSink, !digestsSeparately, execution, idleBuffers)));
         }
         if (digestsSeparately) {
             execution.readRange(source, execution.isIteratorSample(), rows -> digestRows(rows, execution));
         }
     }
 
-    private void copyRows(EntryCursor rows, EntrySink rowSink, boolean computesDigests, TaskExecution execution)
+    @Override
+    public @Nullable WorkerInput prepareWorkerInput(TaskExecution execution) throws IOException {
+        return kind == Task.Kind.RESCAN || execution.isIteratorSample() ? null : execution.pinRange(source, null);
+    }
+
+    static void copyRows(
+            EntryCursor rows,
+            EntrySink rowSink,
+            boolean computesDigests,
+            TaskOutput execution,
+            Queue<SortBuffer[]> idleBuffers)
             throws IOException {
+        List<Part> parts = execution.layout.parts();
         SortBuffer[] buffers = Objects.requireNonNullElseGet(
                 idleBuffers.poll(),
                 () -> parts.stream().map(_ -> new SortBuffer()).toArray(SortBuffer[]::new));
-        RowEntries entries = new RowEntries(context.layout());
+        RowEntries entries = new RowEntries(execution.layout);
         boolean keepsRowOrder = parts.getFirst().inSourceOrder();
         int[] sortedParts =
                 parts.stream().filter(Part::needsSort).mapToInt(Part::number).toArray();
@@ -105,7 +116,7 @@ final class Backfill implements Pass {
                 entries.copyEntry(number, buffers[number]);
                 bufferedBytes += entries.getEntryLength(number) + SortBuffer.ENTRY_OVERHEAD_BYTES;
             }
-            if (bufferedBytes >= context.limits().sortBufferBytes()) {
+            if (bufferedBytes >= execution.limits.sortBufferBytes()) {
                 writeRuns(buffers, execution);
                 bufferedBytes = 0;
             }
@@ -114,14 +125,14 @@ final class Backfill implements Pass {
         idleBuffers.add(buffers);
     }
 
-    private static void writeRuns(SortBuffer[] buffers, TaskExecution execution) throws IOException {
+    private static void writeRuns(SortBuffer[] buffers, TaskOutput execution) throws IOException {
         for (int number = 0; number < buffers.length; number++) {
             execution.writeRun(number, buffers[number]);
         }
     }
 
     private void digestRows(EntryCursor rows, TaskExecution execution) throws IOException {
-        RowEntries entries = new RowEntries(context.layout());
+        RowEntries entries = new RowEntries(execution.layout);
         while (rows.advance()) {
             digestRow(rows, entries, execution);
             if (kind == Task.Kind.RESCAN) {
@@ -133,12 +144,12 @@ final class Backfill implements Pass {
     }
 
     /** Converts the current row and adds it to the digests. Returns false, after reporting it, if it does not fit. */
-    private boolean digestRow(EntryCursor rows, RowEntries entries, TaskExecution execution) {
+    private static boolean digestRow(EntryCursor rows, RowEntries entries, TaskOutput execution) {
         if (entries.convertRow(rows) != null) {
             execution.addSuspect(Suspect.forUnfitRow(rows.copyKey()));
             return false;
         }
-        for (int number = 0; number < parts.size(); number++) {
+        for (int number = 0; number < execution.layout.parts().size(); number++) {
             execution.getDigest(number).addHash(1, entries.hashEntry(number));
         }
         return true;

@@ -43,6 +43,7 @@ final class BuildPipeline {
             context.workers().awaitAll(List.of(stateFlush));
         }
         environment.throttle().setFileAccess(context.selectFileAccess());
+        BuildWorker.prepareBuild(context);
         recoverTasks(unmergedResults);
         InitialSource initialSource = InitialSource.measureOnce(context);
         try (ConflictMonitor conflictMonitor = new ConflictMonitor(context)) {
@@ -61,6 +62,7 @@ final class BuildPipeline {
                 scheduler.advanceVerification();
             }
             context.progress().startPhase(Phase.READY);
+            BuildWorker.writeReport(context.work().getScannedRowCount());
             stayReady(scheduler);
         }
     }

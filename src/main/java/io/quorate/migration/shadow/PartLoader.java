@@ -5,6 +5,8 @@ import io.quorate.migration.sort.RunMerger;
 import io.quorate.migration.sort.SortedRun;
 import io.quorate.store.ReadView;
 import io.quorate.store.bulk.KeyspaceView;
+import io.quorate.store.bulk.RangeInput;
+import io.quorate.store.entry.EncodedCursor;
 import io.quorate.store.entry.EntryCursor;
 import io.quorate.store.entry.KeyRange;
 import io.quorate.store.entry.LiveEntryCursor;
@@ -116,7 +118,22 @@ final class PartLoader implements Pass {
         }
     }
 
-    private static void copyEntries(EntryCursor entries, TaskExecution execution) throws IOException {
+    @Override
+    public @Nullable WorkerInput prepareWorkerInput(TaskExecution execution) throws IOException {
+        if (!part.needsSort()) {
+            return execution.pinRange(context.keyspaces().getIdenticalIndex(part), null);
+        }
+        try (EntryCursor backlog = DeltaSection.BACKLOG.openCursor(
+                execution.getView(context.keyspaces().delta()), part.number(), execution.getRange())) {
+            return new WorkerInput(
+                    new RangeInput(List.of(EncodedCursor.encodeEntries(backlog)), List.of(), 0),
+                    section == null ? List.of() : section.runs(),
+                    null,
+                    () -> {});
+        }
+    }
+
+    static void copyEntries(EntryCursor entries, TaskOutput execution) throws IOException {
         execution.writeFiles(sink -> {
             while (entries.advance()) {
                 entries.copyTo(sink);

@@ -3,6 +3,7 @@ package io.quorate.migration.shadow;
 import io.quorate.store.ReadView;
 import io.quorate.store.entry.KeyRange;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
 /** One kind of work on consecutive key ranges, from the highest key down. */
 interface Pass {
@@ -27,4 +28,8 @@ interface Pass {
 
     /** Runs on a worker thread. */
     void runTask(TaskExecution execution) throws IOException;
+
+    /** Returns what a worker process needs to run the task, or null if the node must run it. */
+    @Nullable
+    WorkerInput prepareWorkerInput(TaskExecution execution) throws IOException;
 }

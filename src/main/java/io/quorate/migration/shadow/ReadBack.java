@@ -7,6 +7,7 @@ import io.quorate.store.bulk.KeyspaceView;
 import io.quorate.store.entry.EntryCursor;
 import io.quorate.store.entry.KeyRange;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
 /** Reads each range of a part once it is complete, for its digest and its duplicate keys. */
 final class ReadBack implements Pass {
@@ -65,30 +66,48 @@ final class ReadBack implements Pass {
 
     @Override
     public void runTask(TaskExecution execution) throws IOException {
-        Digest digest = execution.getDigest(part.number());
-        DuplicateDetector detector = new DuplicateDetector(context.layout(), part);
-        execution.readRange(keyspace, execution.isIteratorSample(), entries -> {
-            while (entries.advance()) {
-                digest.addHash(
-                        -1, Digest.hashEntry(entries.getArray(), 0, entries.getKeyLength(), entries.getValueLength()));
-                checkUniqueness(entries, detector, execution);
-                execution.countEntry(entries);
-            }
-        });
+        byte[] followingKey = findFollowingKey(execution);
+        execution.readRange(
+                keyspace,
+                execution.isIteratorSample(),
+                entries -> digestEntries(entries, followingKey, part, execution));
+    }
+
+    @Override
+    public @Nullable WorkerInput prepareWorkerInput(TaskExecution execution) throws IOException {
+        return execution.isIteratorSample() ? null : execution.pinRange(keyspace, findFollowingKey(execution));
+    }
+
+    /** Two duplicates can lie on either side of a range boundary. */
+    private byte @Nullable [] findFollowingKey(TaskExecution execution) throws IOException {
         byte[] end = execution.getRange().end();
-        if (end != null && part.mayHaveDuplicates()) {
-            // Two duplicates can lie on either side of a range boundary.
-            try (EntryCursor following = execution.getView(keyspace).openCursor(new KeyRange(end, null))) {
-                if (following.advance()) {
-                    checkUniqueness(following, detector, execution);
-                }
-            }
+        if (end == null || !part.mayHaveDuplicates()) {
+            return null;
+        }
+        try (EntryCursor following = execution.getView(keyspace).openCursor(new KeyRange(end, null))) {
+            return following.advance() ? following.copyKey() : null;
         }
     }
 
-    private void checkUniqueness(EntryCursor entry, DuplicateDetector detector, TaskExecution execution) {
-        if (part.mayHaveDuplicates() && detector.addKey(entry.getArray(), entry.getKeyLength())) {
-            execution.addSuspect(new Suspect(Suspect.Kind.DUPLICATE, part.number(), detector.copyPrefix()));
+    static void digestEntries(EntryCursor entries, byte @Nullable [] followingKey, Part part, TaskOutput output)
+            throws IOException {
+        Digest digest = output.getDigest(part.number());
+        DuplicateDetector detector = new DuplicateDetector(output.layout, part);
+        while (entries.advance()) {
+            digest.addHash(
+                    -1, Digest.hashEntry(entries.getArray(), 0, entries.getKeyLength(), entries.getValueLength()));
+            checkUniqueness(entries.getArray(), entries.getKeyLength(), part, detector, output);
+            output.countEntry(entries);
+        }
+        if (followingKey != null) {
+            checkUniqueness(followingKey, followingKey.length, part, detector, output);
+        }
+    }
+
+    private static void checkUniqueness(
+            byte[] key, int keyLength, Part part, DuplicateDetector detector, TaskOutput output) {
+        if (part.mayHaveDuplicates() && detector.addKey(key, keyLength)) {
+            output.addSuspect(new Suspect(Suspect.Kind.DUPLICATE, part.number(), detector.copyPrefix()));
         }
     }
 }

@@ -172,6 +172,13 @@ final class TaskScheduler {
         CompletableFuture<TaskResult> result = context.workers().submit(() -> {
             meter.restartClock();
             TaskExecution execution = new TaskExecution(context, task, view, meter);
+            if (BuildWorker.isUsedFor(context)) {
+                TaskResult workerResult = BuildWorker.tryRunTask(
+                        context, pass, task, execution, view.getAppliedIndex(), rowsPerEntry, meter);
+                if (workerResult != null) {
+                    return workerResult;
+                }
+            }
             pass.runTask(execution);
             return execution.finishTask(rowsPerEntry);
         });

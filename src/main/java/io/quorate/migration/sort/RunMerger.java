@@ -52,16 +52,18 @@ public final class RunMerger {
             String name,
             double fraction,
             boolean isIntermediate,
+            List<SortedRun> runs,
             List<KeyRange> ranges,
             Function<KeyRange, EntryCursor> cursorFactory) {}
 
     private record Input(String name, List<SortedRun> runs, double fraction, boolean isIntermediate) {}
 
+    private static final FramePool FRAME_POOL = new FramePool();
+
     private final Path directory;
     private final Throttle throttle;
     private final WorkerPool workers;
     private final StepRunner steps;
-    private final FramePool framePool = new FramePool();
 
     /** Intermediate runs are written to {@code directory}. */
     public RunMerger(Path directory, Throttle throttle, WorkerPool workers, StepRunner steps) {
@@ -109,6 +111,7 @@ public final class RunMerger {
                     input.name(),
                     input.fraction(),
                     input.isIntermediate(),
+                    input.runs(),
                     ranges,
                     range -> openRuns(input.runs(), range)));
             return;
@@ -159,8 +162,8 @@ public final class RunMerger {
         }
     }
 
-    private EntryCursor openRuns(List<SortedRun> runs, KeyRange range) {
+    public static EntryCursor openRuns(List<SortedRun> runs, KeyRange range) {
         return new MergingCursor(
-                runs.stream().map(run -> new RunCursor(run, range, framePool)).toList(), range);
+                runs.stream().map(run -> new RunCursor(run, range, FRAME_POOL)).toList(), range);
     }
 }

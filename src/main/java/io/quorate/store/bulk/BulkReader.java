@@ -5,6 +5,7 @@ import io.quorate.store.Keyspace;
 import io.quorate.store.ReadView;
 import io.quorate.store.Store;
 import io.quorate.store.WriteTracker;
+import io.quorate.store.entry.EncodedCursor;
 import io.quorate.store.entry.EntryCursor;
 import io.quorate.store.entry.KeyRange;
 import io.quorate.store.sst.FlushedFiles;
@@ -77,9 +78,7 @@ public final class BulkReader implements AutoCloseable {
             return;
         }
         try (EntryCursor memtables = sources.memtables()) {
-            EntryCursor tombstones = new TombstoneCursor(sources.deletedKeys().stream()
-                    .filter(key -> view.get(keyspace, key) == null)
-                    .toList());
+            EntryCursor tombstones = openTombstones(view, sources);
             try (EntryCursor entries = sources.files()
                     .openCursor(
                             List.of(memtables, tombstones),
@@ -94,6 +93,32 @@ public final class BulkReader implements AutoCloseable {
             keyspace.verifyFile(e.getPath());
             throw e;
         }
+    }
+
+    /** Copies the unflushed changes of {@code range} and pins its files. Returns null if only RocksDB can read it. */
+    public RangeInput.@Nullable Pinned pinRange(ReadView view, KeyRange range) throws IOException {
+        Sources sources = keyspace.isShared() ? null : openSources(view, range);
+        if (sources == null) {
+            return null;
+        }
+        try {
+            long maxSequence = view.getSnapshot().getSequenceNumber();
+            List<byte[]> changes = List.of(
+                    EncodedCursor.encodeEntries(sources.memtables()),
+                    EncodedCursor.encodeEntries(openTombstones(view, sources)));
+            return new RangeInput.Pinned(
+                    new RangeInput(changes, sources.files().selectFiles(range, maxSequence), maxSequence),
+                    sources.memtables());
+        } catch (IOException | RuntimeException e) {
+            sources.memtables().close();
+            throw e;
+        }
+    }
+
+    private EntryCursor openTombstones(ReadView view, Sources sources) {
+        return new TombstoneCursor(sources.deletedKeys().stream()
+                .filter(key -> view.get(keyspace, key) == null)
+                .toList());
     }
 
     /** Like {@link #readRange}, but entirely through RocksDB, as a check on the direct reads. */

@@ -19,6 +19,9 @@ public final class FlushedFiles {
     /** The newest {@code format_version} that the reader supports. */
     public static final int MAX_FORMAT_VERSION = 7;
 
+    /** A table file and its size in bytes. */
+    public record FileReference(Path path, long size) {}
+
     /** Sequences of files that do not overlap, from the newest data to the oldest. */
     private final List<List<SstFileMetaData>> levels = new ArrayList<>();
 
@@ -40,19 +43,36 @@ public final class FlushedFiles {
      */
     public EntryCursor openCursor(List<EntryCursor> newerCursors, KeyRange range, long maxSequence, FileAccess access)
             throws IOException {
-        List<EntryCursor> cursors = new ArrayList<>(newerCursors);
-        try {
-            for (List<SstFileMetaData> level : levels) {
-                List<SstFileMetaData> overlapping = level.stream()
+        return openLevels(newerCursors, selectFiles(range, maxSequence), range, maxSequence, access);
+    }
+
+    /** Returns the files that can have visible entries in {@code range}, by level. */
+    public List<List<FileReference>> selectFiles(KeyRange range, long maxSequence) {
+        return levels.stream()
+                .map(level -> level.stream()
                         // The entries of an ingested file store 0, and only the metadata has their sequence number.
                         .filter(file -> file.smallestSeqno() <= maxSequence && overlapsRange(file, range))
-                        .toList();
-                if (!overlapping.isEmpty()) {
-                    List<SstFile> files = new ArrayList<>();
-                    cursors.add(new LevelCursor(files, range, maxSequence));
-                    for (SstFileMetaData file : overlapping) {
-                        files.add(new SstFile(Path.of(file.path(), file.fileName()), file.size(), access));
-                    }
+                        .map(file -> new FileReference(Path.of(file.path(), file.fileName()), file.size()))
+                        .toList())
+                .filter(level -> !level.isEmpty())
+                .toList();
+    }
+
+    /** Like {@link #openCursor}, for the result of {@link #selectFiles}. It needs no database. */
+    public static EntryCursor openLevels(
+            List<EntryCursor> newerCursors,
+            List<List<FileReference>> levels,
+            KeyRange range,
+            long maxSequence,
+            FileAccess access)
+            throws IOException {
+        List<EntryCursor> cursors = new ArrayList<>(newerCursors);
+        try {
+            for (List<FileReference> level : levels) {
+                List<SstFile> files = new ArrayList<>();
+                cursors.add(new LevelCursor(files, range, maxSequence));
+                for (FileReference file : level) {
+                    files.add(new SstFile(file.path(), file.size(), access));
                 }
             }
         } catch (IOException e) {
