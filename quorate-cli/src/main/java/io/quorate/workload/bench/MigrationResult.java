@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param isVoid whether the load generator fell behind, or the primary was not killed in time
  * @param seconds from submission until a majority served the new layout and indexes, or until the run stopped waiting
  * @param rowsPerSecond null unless the migration completed
+ * @param writePhasesBefore null without traced writes, like {@code writePhasesDuring}
  * @param failoverGapMs the longest gap in acknowledged writes after the primary was killed, if it was
  * @param standbyConnections the writers' idle connections to each replica, which shorten the backlog of a failover
  * @param promotions the increase of the epoch; null for a server without the admin API
@@ -32,6 +33,8 @@ public record MigrationResult(
         LatencySummary writesDuring,
         LatencySummary readsBefore,
         LatencySummary readsDuring,
+        @Nullable WriteBreakdown writePhasesBefore,
+        @Nullable WriteBreakdown writePhasesDuring,
         @Nullable Double failoverGapMs,
         int standbyConnections,
         @Nullable Long promotions,
@@ -77,6 +80,11 @@ public record MigrationResult(
                         .formatted(writesBefore.formatText(), writesDuring.formatText()))
                 .append("  reads before:  %s%n  reads during:  %s%n"
                         .formatted(readsBefore.formatText(), readsDuring.formatText()));
+        if (writePhasesBefore != null || writePhasesDuring != null) {
+            text.append(WriteBreakdown.HEADER)
+                    .append(writePhasesBefore == null ? "" : writePhasesBefore.formatRows("before"))
+                    .append(writePhasesDuring == null ? "" : writePhasesDuring.formatRows("during"));
+        }
         nodes.forEach(node -> text.append("  %s%n".formatted(node.formatText())));
         if (eviction != null) {
             text.append("  %s%n".formatted(eviction.formatText()));

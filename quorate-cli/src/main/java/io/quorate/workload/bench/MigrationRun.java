@@ -54,6 +54,7 @@ public final class MigrationRun {
     private final ObservedFaults faults;
     private final UsageSampler usage;
     private final PhaseTracker phases = new PhaseTracker();
+    private final WritePhaseSampler writePhases = new WritePhaseSampler();
     private final int earlierMigrationCount;
     private final Optional<String> earlierMigrationId;
     private final @Nullable Duration controlLength;
@@ -159,6 +160,7 @@ public final class MigrationRun {
         Deadline deadline = settings.deadline();
         plan.injectInitialFaults(target);
         usage.startSampling(tasks);
+        group.findAdmin().ifPresent(admin -> writePhases.startSampling(admin, tasks));
         settings.waitForWarmUp(traffic);
         afterWarmUp.run();
         long baselineNanos = Timing.getNanos();
@@ -337,6 +339,8 @@ public final class MigrationRun {
                 writesDuring,
                 traffic.reads().summarize(baseline),
                 readsDuring,
+                writePhases.summarize(baseline),
+                writePhases.summarize(migration, excluded),
                 findFailoverGapMillis(traffic, measured),
                 settings.load().standbyConnectionCount(),
                 promotions,

@@ -59,6 +59,16 @@ public record GroupAdmin(ClusterClient client, GroupConfig config) {
         }
     }
 
+    /** Returns nothing if the node does not answer, or its release traces no writes. */
+    public Optional<NodeApi.WritePhases> findWritePhases(String nodeId) {
+        try {
+            return Optional.of(client.getAdminClient()
+                    .call(getNode(nodeId).httpAddress(), NodeApi.WRITE_PHASES, Empty.INSTANCE, METRICS_TIMEOUT));
+        } catch (OperationException e) {
+            return Optional.empty();
+        }
+    }
+
     public NodeConfig getNode(String nodeId) {
         return config.nodes().stream()
                 .filter(node -> node.id().equals(nodeId))
