@@ -15,9 +15,9 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives the builds of one node the worker time that its foreground latencies leave free. Thread-safe.
+ * Gives the builds of one node the processor time that its foreground latencies leave free. Thread-safe.
  *
- * <p>The budget, in workers that may run at once, grows while every signal stays near its value without
+ * <p>The budget, in processors, grows while every signal stays near its value without
  * builds, and shrinks otherwise. A migration raises latencies a little at any speed, so only overload takes the budget
  * below a base value, and nothing takes it below a floor (journal/background-scheduling.md). Every node's build affects
  * the write latency but only the primary can measure it, so the primary shares its readings.
@@ -150,7 +150,7 @@ public final class Pacer {
         return Math.max(0, (budget - baseBudget) / (workerCount - baseBudget));
     }
 
-    /** Charges {@code workNanos} of one worker to the budget, and returns the nanoseconds that it must sleep. */
+    /** Charges {@code workNanos} of processor time to the budget, and returns the nanoseconds that it must sleep. */
     synchronized long chargeWork(long workNanos, long nowNanos) {
         long pauseNanos = baselinePauses.pollRemainingNanos(nowNanos);
         if (pauseNanos > 0) {

@@ -5,10 +5,12 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.quorate.platform.BackgroundScheduler;
 import io.quorate.platform.FileAccess;
+import io.quorate.platform.ThreadUsage;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CountDownLatch;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the operator's controls, cancellation and the node's {@link Pacer} to the workers of one build. */
@@ -32,6 +34,8 @@ public final class Throttle {
     }
 
     private final Pacer pacer;
+    private final LongSupplier nanoClock;
+    private final LongSupplier processorClock;
     private volatile State state = new State(new Controls(false, 0, false));
     private final RowBudget rowBudget = new RowBudget();
     private volatile boolean cancelled;
@@ -40,7 +44,14 @@ public final class Throttle {
     private int runningTaskCount;
 
     public Throttle(Pacer pacer) {
+        this(pacer, System::nanoTime, ThreadUsage::readProcessorNanos);
+    }
+
+    /** The meters use both clocks. {@code processorClock} returns the processor time of the calling thread. */
+    Throttle(Pacer pacer, LongSupplier nanoClock, LongSupplier processorClock) {
         this.pacer = pacer;
+        this.nanoClock = nanoClock;
+        this.processorClock = processorClock;
     }
 
     /**
@@ -197,13 +208,15 @@ public final class Throttle {
 
     /** Measures the work of one task and blocks it when it exceeds a limit. Not thread-safe. */
     public final class WorkMeter implements AutoCloseable {
-        private long sliceStartNanos = System.nanoTime();
+        private long sliceStartNanos = nanoClock.getAsLong();
+        private long sliceStartProcessorNanos = processorClock.getAsLong();
         private long yieldNanos = sliceStartNanos;
         private int uncheckedBytes;
 
-        /** Excludes the time so far, in which the task waited for a worker. */
+        /** Starts a slice on the calling thread, which must do so first unless it has created the meter. */
         public void restartClock() {
-            sliceStartNanos = System.nanoTime();
+            sliceStartNanos = nanoClock.getAsLong();
+            sliceStartProcessorNanos = processorClock.getAsLong();
         }
 
         /** Creates an output file of the task, replacing that of an interrupted attempt. */
@@ -229,25 +242,27 @@ public final class Throttle {
         }
 
         private void checkTime() {
-            long nowNanos = System.nanoTime();
+            long nowNanos = nanoClock.getAsLong();
             if (nowNanos - sliceStartNanos >= SLICE_NANOS) {
                 finishSlice();
             }
             if (nowNanos - yieldNanos >= YIELD_INTERVAL_NANOS) {
                 BackgroundScheduler.yieldProcessor();
-                yieldNanos = System.nanoTime();
+                yieldNanos = nanoClock.getAsLong();
             }
         }
 
-        /** Charges the work since the previous slice, and blocks as long as the limits require. */
+        /** Charges the processor time since the previous slice, but no wait for a processor or the disk, and blocks as long as the limits require. */
         private void finishSlice() {
             State observed = state;
             Controls controls = observed.controls();
-            long nowNanos = System.nanoTime();
-            long delayNanos = controls.urgent() ? 0 : pacer.chargeWork(nowNanos - sliceStartNanos, nowNanos);
+            long nowNanos = nanoClock.getAsLong();
+            long workNanos =
+                    Math.clamp(processorClock.getAsLong() - sliceStartProcessorNanos, 0, nowNanos - sliceStartNanos);
+            long delayNanos = controls.urgent() ? 0 : pacer.chargeWork(workNanos, nowNanos);
 
             sleep(observed, delayNanos);
-            sliceStartNanos = System.nanoTime();
+            restartClock();
         }
     }
 }
