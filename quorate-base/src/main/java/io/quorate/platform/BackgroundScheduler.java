@@ -3,11 +3,7 @@ package io.quorate.platform;
 import static io.quorate.platform.SchedulingClass.CURRENT_THREAD;
 
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
@@ -17,23 +13,19 @@ import org.slf4j.LoggerFactory;
  * Keeps the background threads of this process out of the way of requests (journal/background-scheduling.md).
  *
  * <p>Requests eventually wait for flushes, compactions and the compiler, so those threads have a low priority only
- * while there is spare processor time. No Java thread is in the idle class, because it would delay safepoints. A
+ * while there is spare processor time, and starved ones get a {@link ProcessorFloor}. No Java thread is in the idle class, because it would delay safepoints. A
  * process has at most one instance, which one thread uses.
  */
 public final class BackgroundScheduler {
     public static final Duration ADJUSTMENT_INTERVAL = Duration.ofMillis(100);
 
     private static final Logger LOG = LoggerFactory.getLogger(BackgroundScheduler.class);
-    private static final String WORKER_NAME = "backfill";
-    private static final String KEY_SCANNER_NAME = "key-scanner";
-    private static final String HANDSHAKE_NAME = "handshake";
-    private static final Path THREAD_DIRECTORY = Path.of("/proc/self/task");
+    static final String WORKER_NAME = "backfill";
+    static final String KEY_SCANNER_NAME = "key-scanner";
+    static final String HANDSHAKE_NAME = "handshake";
     private static final Pattern HEARTBEAT_THREAD_NAMES = Pattern.compile("replication|VM Thread|GC Thread");
     private static final double MIN_SPARE_SHARE = 0.12;
     private static final int MIN_SPARE_INTERVAL_COUNT = 3;
-
-    /** A new thread has the name of its creator at first, so it is classified more than once. */
-    private static final int CLASSIFICATION_COUNT = 2;
 
     private static volatile boolean hasSpareTime;
 
@@ -41,8 +33,9 @@ public final class BackgroundScheduler {
     private static volatile boolean isAdjusting;
 
     private final boolean hasOperatorPriority = SchedulingClass.readNiceValue() != 0;
-    private final boolean canRaisePriority = probePermission();
-    private Map<Path, Integer> classificationCounts = Map.of();
+    private final ThreadClassifier classifier = new ThreadClassifier(
+            new ProcessThreads.Current(), Runtime.getRuntime().availableProcessors(), probePermission());
+    private long adjustmentNanos = System.nanoTime();
     private SpareTime lastSpareTime = new SpareTime(0, 0);
     private int spareIntervalCount;
 
@@ -81,30 +74,17 @@ public final class BackgroundScheduler {
             return;
         }
         try {
-            for (Path thread : Directories.listChildren(THREAD_DIRECTORY)) {
-                shortenTimeSlice(thread);
+            ProcessThreads threads = new ProcessThreads.Current();
+            for (long threadId : threads.listThreadIds()) {
+                if (HEARTBEAT_THREAD_NAMES
+                        .matcher(threads.findName(threadId).orElse(""))
+                        .lookingAt()) {
+                    SchedulingClass.NORMAL.applyTo(threadId);
+                }
             }
         } catch (IOException e) {
             LOG.debug("cannot list the threads", e);
         }
-    }
-
-    private static void shortenTimeSlice(Path thread) {
-        try {
-            if (HEARTBEAT_THREAD_NAMES.matcher(readThreadName(thread)).lookingAt()) {
-                SchedulingClass.NORMAL.applyTo(parseThreadId(thread));
-            }
-        } catch (IOException e) {
-            LOG.debug("thread {} has ended", thread, e);
-        }
-    }
-
-    private static String readThreadName(Path thread) throws IOException {
-        return Files.readString(thread.resolve("comm")).strip();
-    }
-
-    private static long parseThreadId(Path thread) {
-        return Long.parseLong(thread.toFile().getName());
     }
 
     /** Returns whether the threads of normal priority have recently left some of the processor time unused. */
@@ -130,14 +110,12 @@ public final class BackgroundScheduler {
             return;
         }
         try {
-            boolean isSpare = measureSpareTime();
-            if (hasSpareTime != isSpare) {
-                hasSpareTime = isSpare;
-                classificationCounts = Map.of();
-            }
-            classifyNewThreads();
+            hasSpareTime = measureSpareTime();
+            long previousNanos = adjustmentNanos;
+            adjustmentNanos = System.nanoTime();
+            classifier.classifyThreads(adjustmentNanos - previousNanos, hasSpareTime);
         } catch (IOException e) {
-            LOG.debug("cannot adjust the scheduling classes; a thread may have ended", e);
+            LOG.debug("cannot adjust the scheduling classes", e);
         }
     }
 
@@ -157,36 +135,5 @@ public final class BackgroundScheduler {
                 : Math.min(spareIntervalCount + 1, MIN_SPARE_INTERVAL_COUNT);
         lastSpareTime = spareTime;
         return spareIntervalCount == MIN_SPARE_INTERVAL_COUNT;
-    }
-
-    private void classifyNewThreads() throws IOException {
-        Map<Path, Integer> counts = new HashMap<>();
-        for (Path thread : Directories.listChildren(THREAD_DIRECTORY)) {
-            int count = classificationCounts.getOrDefault(thread, 0);
-            if (count < CLASSIFICATION_COUNT) {
-                classifyThread(thread);
-                count++;
-            }
-            counts.put(thread, count);
-        }
-        classificationCounts = counts;
-    }
-
-    /** Also resets the other threads, because a thread inherits the class of its creator. */
-    private void classifyThread(Path thread) throws IOException {
-        selectClass(readThreadName(thread)).applyTo(parseThreadId(thread));
-    }
-
-    /** Linux truncates {@code threadName} to 15 characters. */
-    private SchedulingClass selectClass(String threadName) {
-        boolean canLowerPriority = hasSpareTime && canRaisePriority;
-        return switch (threadName) {
-            case WORKER_NAME, KEY_SCANNER_NAME, "warm-up" -> SchedulingClass.BATCH;
-            case "rocksdb:low" -> canLowerPriority ? SchedulingClass.IDLE : SchedulingClass.BULK;
-            case "rocksdb:high", "C2 CompilerThre" -> canLowerPriority ? SchedulingClass.BATCH : SchedulingClass.BULK;
-            case "apply", "apply-writer", "store-maintenan", "log-reader", "C1 CompilerThre", HANDSHAKE_NAME ->
-                SchedulingClass.BULK;
-            default -> SchedulingClass.NORMAL;
-        };
     }
 }

@@ -17,6 +17,9 @@ enum SchedulingClass {
     /** A full share of the processor, in long bursts that other threads may interrupt. */
     BULK(0, 0, 10_000_000),
 
+    /** For starved background threads: the share of nine others. Needs {@code CAP_SYS_NICE} or an {@code RLIMIT_NICE} of 30. */
+    RAISED(3, -10, 10_000_000),
+
     /** For the workers of a process on a crowded host, where {@link #BATCH} delays safepoints by up to a second. */
     REDUCED(3, 5, 20_000_000),
 

@@ -1,0 +1,118 @@
+package io.quorate.platform;
+
+import static io.quorate.platform.BackgroundScheduler.HANDSHAKE_NAME;
+import static io.quorate.platform.BackgroundScheduler.KEY_SCANNER_NAME;
+import static io.quorate.platform.BackgroundScheduler.WORKER_NAME;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Selects and applies the scheduling class of each thread of a process. Not thread-safe. */
+final class ThreadClassifier {
+    private static final String COMPACTION_NAME = "rocksdb:low";
+
+    /** A new thread has the name of its creator at first, so it is classified more than once. */
+    private static final int CLASSIFICATION_COUNT = 2;
+
+    /** Most bursts of compactions end before their deficit reaches this, and so keep the idle class. */
+    private static final Duration COMPACTION_DEFICIT = Duration.ofSeconds(2);
+
+    private static final Duration WORKER_DEFICIT = Duration.ofMillis(250);
+
+    private static final class ThreadState {
+        private String name = "";
+        private int classificationCount;
+        private @Nullable SchedulingClass requestedClass;
+
+        /** Negative until it is first read. */
+        private long processorNanos = -1;
+    }
+
+    private final ProcessThreads threads;
+    private final boolean canRaisePriority;
+    private final ProcessorFloor compactionFloor;
+    private final ProcessorFloor workerFloor;
+    private final Map<Long, ThreadState> statesById = new HashMap<>();
+
+    /** {@code canRaisePriority} is whether a thread may return to nice 0. */
+    ThreadClassifier(ProcessThreads threads, int processorCount, boolean canRaisePriority) {
+        this.threads = threads;
+        this.canRaisePriority = canRaisePriority;
+        compactionFloor = new ProcessorFloor(Math.min(processorCount / 4.0, 2), COMPACTION_DEFICIT);
+        workerFloor = new ProcessorFloor(Math.min(processorCount / 10.0, 1), WORKER_DEFICIT);
+    }
+
+    /** {@code intervalNanos} is the time since the previous call. */
+    void classifyThreads(long intervalNanos, boolean hasSpareTime) throws IOException {
+        updateThreadList();
+        measureThreads(COMPACTION_NAME, compactionFloor, intervalNanos);
+        measureThreads(WORKER_NAME, workerFloor, intervalNanos);
+        statesById.forEach((threadId, state) -> {
+            SchedulingClass selected = selectClass(state.name, hasSpareTime && canRaisePriority);
+            if (selected != state.requestedClass) {
+                state.requestedClass = selected;
+                if (!threads.applyClass(threadId, selected) && selected == SchedulingClass.RAISED) {
+                    threads.applyClass(threadId, SchedulingClass.BULK);
+                }
+            }
+        });
+    }
+
+    private void updateThreadList() throws IOException {
+        Set<Long> threadIds = Set.copyOf(threads.listThreadIds());
+        statesById.keySet().retainAll(threadIds);
+        for (long threadId : threadIds) {
+            ThreadState state = statesById.computeIfAbsent(threadId, _ -> new ThreadState());
+            if (state.classificationCount < CLASSIFICATION_COUNT) {
+                state.classificationCount++;
+                state.name = threads.findName(threadId).orElse("");
+                // A thread inherits the class of its creator, and may set its own when it starts.
+                state.requestedClass = null;
+            }
+        }
+    }
+
+    private void measureThreads(String name, ProcessorFloor floor, long intervalNanos) {
+        long processorNanos = 0;
+        int runnableCount = 0;
+        for (Map.Entry<Long, ThreadState> entry : statesById.entrySet()) {
+            ThreadState state = entry.getValue();
+            ProcessThreads.Activity activity = state.name.equals(name)
+                    ? threads.findActivity(entry.getKey()).orElse(null)
+                    : null;
+            if (activity != null) {
+                if (state.processorNanos >= 0) {
+                    processorNanos += activity.processorNanos() - state.processorNanos;
+                    runnableCount += activity.isRunnable() ? 1 : 0;
+                }
+                state.processorNanos = activity.processorNanos();
+            }
+        }
+        floor.recordInterval(intervalNanos, processorNanos, runnableCount);
+    }
+
+    private SchedulingClass selectClass(String threadName, boolean canLowerPriority) {
+        return switch (threadName) {
+            case WORKER_NAME -> applyFloor(workerFloor, SchedulingClass.BATCH);
+            case KEY_SCANNER_NAME, "warm-up" -> SchedulingClass.BATCH;
+            case COMPACTION_NAME ->
+                applyFloor(compactionFloor, canLowerPriority ? SchedulingClass.IDLE : SchedulingClass.BULK);
+            case "rocksdb:high", "C2 CompilerThre" -> canLowerPriority ? SchedulingClass.BATCH : SchedulingClass.BULK;
+            case "apply", "apply-writer", "store-maintenan", "log-reader", "C1 CompilerThre", HANDSHAKE_NAME ->
+                SchedulingClass.BULK;
+            default -> SchedulingClass.NORMAL;
+        };
+    }
+
+    private static SchedulingClass applyFloor(ProcessorFloor floor, SchedulingClass lowClass) {
+        return switch (floor.getLevel()) {
+            case LOW -> lowClass;
+            case NORMAL -> SchedulingClass.BULK;
+            case RAISED -> SchedulingClass.RAISED;
+        };
+    }
+}
