@@ -1,5 +1,6 @@
 package io.quorate.node;
 
+import io.quorate.store.CompactionPacer;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.quorate.base.CloseableStack;
 import io.quorate.base.Deadline;
@@ -98,6 +99,7 @@ public final class Node implements AutoCloseable {
     private final DrainMarker drainMarker;
     private final NodeStorage storage;
     private final Store store;
+    private final CompactionPacer compactionPacer;
     private final TlsContexts tls;
     private final EventHistory events;
     private final PeerNetwork network;
@@ -127,6 +129,7 @@ public final class Node implements AutoCloseable {
         storage = resources.register(new NodeStorage(
                 directory, owner, witnessDirectory, options.memoryProfile(), options.getStoreOptions()));
         store = storage.getStore();
+        compactionPacer = new CompactionPacer(store);
         diskMeter = new DiskMeter(
                 directory.getTablesDirectory(),
                 directory.getLogDirectory(),
@@ -238,6 +241,9 @@ public final class Node implements AutoCloseable {
         resources.register(checks).startTasks(migrations::isBuildRunning);
         resources.register(PeriodicTask.start(
                 "move keyspaces", KEYSPACE_MOVE_INTERVAL, new KeyspaceMover(store, applyLoop)::runRound));
+        if (options.memoryProfile() == MemoryProfile.STANDARD) {
+            resources.register(PeriodicTask.start("pace compactions", CompactionPacer.ADJUSTMENT_INTERVAL, compactionPacer::adjustRate));
+        }
         migrations.start();
         resources.register(imports);
         startSqlListener(engine, accounts, identity, routes);
@@ -377,6 +383,7 @@ public final class Node implements AutoCloseable {
 
     private void recordSyncLatency(long nanos) {
         pacer.recordSyncLatency(nanos);
+        compactionPacer.recordSyncLatency(nanos);
         transferPacer.recordSyncLatency(nanos, System.nanoTime());
     }
 

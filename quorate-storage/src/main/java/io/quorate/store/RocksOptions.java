@@ -1,5 +1,7 @@
 package io.quorate.store;
 
+import org.rocksdb.RateLimiterMode;
+import org.rocksdb.RateLimiter;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.quorate.store.payload.StoreException;
@@ -41,12 +43,19 @@ final class RocksOptions implements AutoCloseable {
 
     private static final long UNREACHABLE_FILE_BYTES = 1L << 61;
 
+    private static final long RATE_PERIOD_MICROS = 10_000;
+
     private final BloomFilter bloomFilter = new BloomFilter(10);
     private final WriteOptions writeOptions =
             new WriteOptions().setDisableWAL(true).setMemtableInsertHintPerBatch(true);
     private final Cache cache;
     private final WriteBufferManager writeBufferManager;
     private final SstFileManager fileManager = createFileManager();
+
+    /** Only compactions charge their reads to it, whereas a limit on writes would delay flushes too. */
+    private final RateLimiter compactionRate = new RateLimiter(
+            CompactionPacer.UNLIMITED_BYTES_PER_SECOND, RATE_PERIOD_MICROS, RateLimiter.DEFAULT_FAIRNESS, RateLimiterMode.READS_ONLY);
+
     private final DBOptions databaseOptions;
     private final ColumnFamilyOptions keyspaceOptions;
     private final ColumnFamilyOptions filteredKeyspaceOptions;
@@ -57,6 +66,7 @@ final class RocksOptions implements AutoCloseable {
         databaseOptions = createDatabaseOptions(options)
                 .setMaxOpenFiles(tableFileCount < MIN_FILE_COUNT_FOR_LAZY_OPEN ? -1 : MAX_OPEN_FILE_COUNT)
                 .setWriteBufferManager(writeBufferManager)
+                .setRateLimiter(compactionRate)
                 .setSstFileManager(fileManager);
         keyspaceOptions = createKeyspaceOptions(options).setTableFormatConfig(createTableConfig());
         // About 8 bits for each row of 200 bytes.
@@ -177,6 +187,11 @@ final class RocksOptions implements AutoCloseable {
         fileManager.setMaxAllowedSpaceUsage(UNREACHABLE_FILE_BYTES);
     }
 
+    /** Limits the bytes that compactions read from table files. */
+    void limitCompactionRate(long bytesPerSecond) {
+        compactionRate.setBytesPerSecond(bytesPerSecond);
+    }
+
     void removeTotalFileLimit() {
         setTotalFileLimit(UNREACHABLE_FILE_BYTES);
     }
@@ -197,6 +212,7 @@ final class RocksOptions implements AutoCloseable {
         databaseOptions.close();
         writeBufferManager.close();
         fileManager.close();
+        compactionRate.close();
         writeOptions.close();
         bloomFilter.close();
     }

@@ -308,6 +308,13 @@ public final class Store implements AutoCloseable {
         return callDatabase(CompactionBacklog::measureBacklog);
     }
 
+    void limitCompactionRate(long bytesPerSecond) {
+        callDatabase(database -> {
+            database.getOptions().limitCompactionRate(bytesPerSecond);
+            return database;
+        });
+    }
+
     /** Returns whether a dropped keyspace still has its files, or lost them less than {@code duration} ago. */
     public boolean hasRecentDrop(Duration duration) {
         return maintenance.hasRecentDrop(duration);
