@@ -1,6 +1,5 @@
 package io.quorate.node;
 
-import io.quorate.store.CompactionPacer;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.quorate.base.CloseableStack;
 import io.quorate.base.Deadline;
@@ -58,6 +57,7 @@ import io.quorate.replication.OperationResult;
 import io.quorate.replication.budget.TransferPacer;
 import io.quorate.sql.api.DdlService;
 import io.quorate.sql.session.SqlEngine;
+import io.quorate.store.CompactionPacer;
 import io.quorate.store.KeyspaceMover;
 import io.quorate.store.PreparedSnapshot;
 import io.quorate.store.Store;
@@ -242,7 +242,8 @@ public final class Node implements AutoCloseable {
         resources.register(PeriodicTask.start(
                 "move keyspaces", KEYSPACE_MOVE_INTERVAL, new KeyspaceMover(store, applyLoop)::runRound));
         if (options.memoryProfile() == MemoryProfile.STANDARD) {
-            resources.register(PeriodicTask.start("pace compactions", CompactionPacer.ADJUSTMENT_INTERVAL, compactionPacer::adjustRate));
+            resources.register(PeriodicTask.start(
+                    "pace compactions", CompactionPacer.ADJUSTMENT_INTERVAL, compactionPacer::adjustRate));
         }
         migrations.start();
         resources.register(imports);

@@ -1,7 +1,5 @@
 package io.quorate.store;
 
-import org.rocksdb.RateLimiterMode;
-import org.rocksdb.RateLimiter;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.quorate.store.payload.StoreException;
@@ -20,6 +18,8 @@ import org.rocksdb.Env;
 import org.rocksdb.HyperClockCache;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
+import org.rocksdb.RateLimiter;
+import org.rocksdb.RateLimiterMode;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileManager;
@@ -54,7 +54,10 @@ final class RocksOptions implements AutoCloseable {
 
     /** Only compactions charge their reads to it, whereas a limit on writes would delay flushes too. */
     private final RateLimiter compactionRate = new RateLimiter(
-            CompactionPacer.UNLIMITED_BYTES_PER_SECOND, RATE_PERIOD_MICROS, RateLimiter.DEFAULT_FAIRNESS, RateLimiterMode.READS_ONLY);
+            CompactionPacer.UNLIMITED_BYTES_PER_SECOND,
+            RATE_PERIOD_MICROS,
+            RateLimiter.DEFAULT_FAIRNESS,
+            RateLimiterMode.READS_ONLY);
 
     private final DBOptions databaseOptions;
     private final ColumnFamilyOptions keyspaceOptions;

@@ -1,0 +1,63 @@
+package io.quorate.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.RocksDBException;
+
+class CompactionRateTest {
+    private static final int ROW_COUNT = 100;
+    private static final int ROW_BYTES = 10_000;
+
+    /** At this rate, one file takes over a quarter of an hour. */
+    private static final int BYTES_PER_SECOND = 1000;
+
+    @Test
+    void delaysCompactionsButNeitherFlushesNorReads(@TempDir Path directory) throws RocksDBException {
+        try (Store store = Store.open(directory, StoreOptions.SMALL)) {
+            Keyspace keyspace = store.openKeyspaces(List.of(new KeyspaceName.Local(1, "test")))
+                    .getFirst();
+            store.limitCompactionRate(BYTES_PER_SECOND);
+            writeFile(store, keyspace);
+            writeFile(store, keyspace);
+            for (byte key = 0; key < ROW_COUNT; key++) {
+                assertThat(keyspace.getRocksDb().get(keyspace.getHandle(), new byte[] {key}))
+                        .hasSize(ROW_BYTES);
+            }
+            FutureTask<Boolean> compaction = new FutureTask<>(() -> {
+                keyspace.getRocksDb().compactRange(keyspace.getHandle());
+                return true;
+            });
+            Thread.ofPlatform().start(compaction);
+
+            try {
+                assertThatThrownBy(() -> compaction.get(500, TimeUnit.MILLISECONDS))
+                        .isInstanceOf(TimeoutException.class);
+            } finally {
+                store.limitCompactionRate(CompactionPacer.UNLIMITED_BYTES_PER_SECOND);
+                assertThat(compaction).succeedsWithin(Duration.ofMinutes(2));
+            }
+        }
+    }
+
+    private static void writeFile(Store store, Keyspace keyspace) {
+        byte[] value = new byte[ROW_BYTES];
+        new Random(1).nextBytes(value);
+        store.getApplier().runTask(batch -> {
+            for (byte key = 0; key < ROW_COUNT; key++) {
+                batch.put(keyspace, new byte[] {key}, value);
+            }
+            return true;
+        });
+        store.flush();
+    }
+}
