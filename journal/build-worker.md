@@ -44,12 +44,22 @@ as much as the tasks of 2 million rows, so it matters at 3 million rows and not 
 
 ### Under load
 
-**Rate and write p99 at peak load are not measured yet.** This command compares the process alone, the idle class, three unpaced tasks and the cache; at `9ae3714f` its variant is `node`.
+**Rate and write p99 at peak load have no usable measurement yet.** This command compares the process alone, the idle class, three unpaced tasks and the cache; at `9ae3714f` its variant is `node`.
 
 ```sh
 mvn package -DskipTests && bin/train-build-worker
 bin/compare-build-workers batch,idle,idle-3,idle-3-aot --no-faults --no-verify --warm-up 8s --cool-down 1s
 ```
+
+It ran once, alternating, on a 32-core virtual machine whose host was overloaded: it withheld 206 to 1,170 s of processor time in each run. Every run is void, and `idle-3-aot` timed out.
+The latencies therefore say nothing. The worker's memory was 119 to 157 MiB, more than for the small table above.
+
+| Variant | Rows/s | Write p99 before → during, ms | Worker's CPU a row, µs |
+|---|---|---|---|
+| `node` | 157,907; 168,236; 200,056 | 40 → 635; 123 → 962; 10 → 256 | |
+| `batch` | 150,602; 166,684; 131,670 | 57 → 351; 422 → 2,819; 11 → 163 | 4.4; 4.2; 4.2 |
+| `idle` | 107,885; 78,407; 91,420 | 18 → 131; 126 → 1,749; 158 → 819 | 4.4; 5.2; 5.0 |
+| `idle-3` | 112,777; 119,840; 97,286 | 32 → 372; 39 → 84; 24 → 125 | 4.9; 4.7; 4.9 |
 
 ## Faults
 

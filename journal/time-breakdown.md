@@ -69,4 +69,4 @@ A cold build reads about 525 bytes and writes 245. The build's threads took 1.9 
 **Wrong guess.** The primary was expected to be last, as with a cached table. At peak load it was ready 300 s before the best replica, because a tenth of the reads are ranges of ten rows, which makes a replica's requests dearer in total.
 Building on the replicas first would have been the worst order here. Measure again once a miss is cheap.
 
-**Also seen.** `migration show` names the phase of a running node `unreachable` after it has deleted its build.
+**Also seen.** `migration show` named the phase of a running node `unreachable` after it had deleted its build. It is now `suspended`.
