@@ -25,6 +25,20 @@ Every run passed all correctness checks; none was void and none valid. The later
 0.2.0. In the two quiet pairs it is 8% and 4% lower, with a failover gap 10 to 20 ms longer, so three runs do not exclude a small
 loss. It breaks no further limit, and was not bisected.
 
+The same command after the write traces, the floors of background threads and the replicated events:
+
+| Commit | Rows/s | Write p99 before → during, ms | Read p99 during, ms | Failover gap, ms | Failed limits | CPU, s | Withheld, s |
+|---|---|---|---|---|---|---|---|
+| e264f3f8 | 120,900 | 111 → 3,324 | Failed requests | 173 | Void; 64% completed; ratio; windows; cut-over gap 33 ms | 1,956 | 902 |
+| ab15022a | 125,673 | 72 → 7,059 | Failed requests | 657 | Void; 63% completed; ratio; windows; p99.9; apply lag; cut-over gap 72 ms | 1,885 | 910 |
+| e264f3f8 | 131,493 | 83 → 1,780 | 7,827 | 268 | Void; 81% completed; ratio; windows | 1,902 | 820 |
+| ab15022a | 231,346 | 7.0 → 30.4 | 9.4 | 94 | Ratio 4.4; write window 33 ms; write p99.9 (failed requests) | 1,606 | 2.8 |
+| e264f3f8 | 252,089 | 6.2 → 19.8 | 7.0 | 116 | Ratio 3.2; cut-over gap 40 ms | 1,564 | 2.6 |
+| ab15022a | 254,792 | 27.0 → 16.7 | 6.9 | 146 | Write window 37 ms | 1,573 | 3.2 |
+
+All six were correct, and none valid. The host was overloaded in the first three. **Both quiet runs of ab15022a broke the write window, and no quiet run of an earlier commit did.**
+That may be a cost of the floors (d7abb486, ada55154); it has not been bisected. The failed writes of one run have no established cause.
+
 ## Ten million rows, on the disk and in memory
 
 `probes/trace-main-job --no-faults --no-verify --rows 10000000 --cool-down 2s --dir DIRECTORY`. The script, which is in these commits
