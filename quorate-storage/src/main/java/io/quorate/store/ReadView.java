@@ -1,10 +1,12 @@
 package io.quorate.store;
 
+import io.quorate.platform.BlockReader;
 import io.quorate.schema.TableDefinition;
 import io.quorate.store.catalog.Catalog;
 import io.quorate.store.payload.PayloadHeader;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.SortedMap;
@@ -23,6 +25,18 @@ public final class ReadView implements AutoCloseable {
     /** Takes over one reference to {@code version}. */
     ReadView(StoreVersion version) {
         this.version = version;
+    }
+
+    /** Returns another view of the same state, which the caller must close. */
+    public ReadView duplicate() {
+        checkOpen();
+        version.retain();
+        return new ReadView(version);
+    }
+
+    /** Returns whether both views show the state after the same batch. Either may be closed. */
+    public boolean hasSameVersion(ReadView other) {
+        return version.equals(other.version);
     }
 
     public Catalog getCatalog() {
@@ -80,6 +94,29 @@ public final class ReadView implements AutoCloseable {
     public byte @Nullable [] get(Keyspace keyspace, byte[] key) {
         checkOpen();
         return version.readValue(keyspace, key);
+    }
+
+    /** Like {@link #get}, without blocking. {@code reader} belongs to the calling thread, and {@code key} must not change. */
+    public RowLookup startLookup(long keyspaceId, byte[] key, BlockReader reader) {
+        return version.startLookup(getKeyspace(keyspaceId), key, reader);
+    }
+
+    /** Like {@link #openCursor}, for the first {@code maxEntryCount} entries and without blocking. */
+    public RangeLookup startScan(
+            long keyspaceId,
+            byte @Nullable [] start,
+            byte @Nullable [] end,
+            boolean descending,
+            int maxEntryCount,
+            BlockReader reader) {
+        RangeLookup lookup = new RangeLookup(maxEntryCount);
+        Keyspace keyspace = getKeyspace(keyspaceId);
+        if (start != null && end != null && Arrays.compareUnsigned(start, end) >= 0) {
+            lookup.finishScan();
+        } else {
+            CacheOnlyReads.scanRange(version, keyspace, start, end, descending, lookup);
+        }
+        return lookup;
     }
 
     /** Like {@link #get}, but neither reads nor fills the row cache. */

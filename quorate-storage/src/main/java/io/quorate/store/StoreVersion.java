@@ -1,5 +1,6 @@
 package io.quorate.store;
 
+import io.quorate.platform.BlockReader;
 import io.quorate.store.cache.RowKey;
 import io.quorate.store.catalog.Catalog;
 import io.quorate.store.payload.StoreException;
@@ -70,6 +71,27 @@ final class StoreVersion extends ReferenceCounted {
             }
         }
         return row;
+    }
+
+    RowLookup startLookup(Keyspace keyspace, byte[] key, BlockReader reader) {
+        RowLookup lookup = new RowLookup();
+        byte[] storedKey = keyspace.toStoredKey(key);
+        byte[] row = keyspace.isRowCacheEnabledAt(sequence)
+                ? database.getRowCache().findRow(new RowKey(keyspace.getColumnFamilyId(), storedKey), sequence)
+                : null;
+        if (row != null) {
+            lookup.complete(row);
+        } else {
+            CacheOnlyReads.readRow(this, keyspace, storedKey, lookup);
+        }
+        return lookup;
+    }
+
+    /** Caches what a lookup has read from this version. */
+    void offerRow(Keyspace keyspace, byte[] storedKey, byte @Nullable [] row) {
+        if (row != null && keyspace.isRowCacheEnabledAt(sequence)) {
+            database.getRowCache().offerRow(new RowKey(keyspace.getColumnFamilyId(), storedKey), row, sequence);
+        }
     }
 
     byte @Nullable [] readMetadata(String key) {
