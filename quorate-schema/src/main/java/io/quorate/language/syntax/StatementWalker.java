@@ -1,13 +1,20 @@
 package io.quorate.language.syntax;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Visits the expressions of a statement, including those of its subqueries and derived tables. */
+/** Visits the expressions and tables of a statement, including those of its subqueries and derived tables. */
 public final class StatementWalker {
     private final Predicate<Node> nodeTest;
     private final Consumer<Node> predicateVisitor;
+    private final List<TableReference> tables = new ArrayList<>();
+
+    /** The mode of the tables of a query without a locking clause, which InnoDB derives from the kind of statement. */
+    private TableReference.Mode defaultMode = TableReference.Mode.SNAPSHOT;
+
     private boolean hasMatch;
 
     private StatementWalker(Predicate<Node> nodeTest, Consumer<Node> predicateVisitor) {
@@ -27,37 +34,76 @@ public final class StatementWalker {
         return walker.hasMatch;
     }
 
-    private void walkStatement(Statement.DataStatement statement) {
+    /** Returns the tables of all queries and writes in {@code statement}, with the target of a write first. */
+    public static List<TableReference> listTables(Statement statement) {
+        StatementWalker walker = new StatementWalker(_ -> false, _ -> {});
+        walker.walkStatement(statement);
+        return List.copyOf(walker.tables);
+    }
+
+    private void walkStatement(Statement statement) {
         switch (statement) {
             case Statement.Select select -> {
+                walkSource(select.from(), select.locking());
                 select.items().forEach(item -> walkExpression(item.expression()));
-                walkSource(select.from());
                 walkSelection(select.selection());
                 select.groupBy().forEach(this::walkExpression);
                 walkPredicate(select.having());
             }
             case Statement.Insert insert -> {
+                addTarget(
+                        insert.table(),
+                        insert.query() == null ? TableReference.Mode.SHARED : TableReference.Mode.WRITE_SOURCE);
                 insert.rows().forEach(row -> row.forEach(this::walkExpression));
                 if (insert.query() != null) {
                     walkStatement(insert.query());
                 }
-                insert.onDuplicate().forEach(assignment -> walkExpression(assignment.value()));
+                walkAssignments(insert.onDuplicate());
             }
             case Statement.Update update -> {
-                update.assignments().forEach(assignment -> walkExpression(assignment.value()));
+                addTarget(update.table(), TableReference.Mode.WRITE_SOURCE);
+                walkAssignments(update.assignments());
                 walkSelection(update.selection());
             }
-            case Statement.Delete delete -> walkSelection(delete.selection());
+            case Statement.Delete delete -> {
+                addTarget(delete.table(), TableReference.Mode.SHARED);
+                walkSelection(delete.selection());
+            }
+            case Statement.Explain explain -> walkStatement(explain.statement());
+            case Statement.SetVariables set -> walkAssignments(set.assignments());
+            case Statement.Do(List<Node> expressions) -> expressions.forEach(this::walkExpression);
+            case Statement.Kill kill -> walkExpression(kill.connectionId());
+            case Statement.Show show -> walkPredicate(show.where());
+            default -> {}
         }
     }
 
-    private void walkSource(@Nullable TableSource source) {
+    private void addTarget(TableSource.Named target, TableReference.Mode sourceMode) {
+        tables.add(new TableReference(target, TableReference.Mode.EXCLUSIVE, Statement.LockWait.WAIT));
+        defaultMode = sourceMode;
+    }
+
+    private void walkAssignments(List<Statement.Assignment> assignments) {
+        assignments.forEach(assignment -> walkExpression(assignment.value()));
+    }
+
+    /** As in MySQL, {@code locking} applies to neither derived tables nor subqueries. */
+    private void walkSource(@Nullable TableSource source, Statement.@Nullable Locking locking) {
         switch (source) {
             case null -> {}
-            case TableSource.Named _ -> {}
+            case TableSource.Named table ->
+                tables.add(
+                        locking == null
+                                ? new TableReference(table, defaultMode, Statement.LockWait.WAIT)
+                                : new TableReference(
+                                        table,
+                                        locking.exclusive()
+                                                ? TableReference.Mode.EXCLUSIVE
+                                                : TableReference.Mode.SHARED,
+                                        locking.lockWait()));
             case TableSource.Join join -> {
-                walkSource(join.left());
-                walkSource(join.right());
+                walkSource(join.left(), locking);
+                walkSource(join.right(), locking);
                 walkPredicate(join.condition());
             }
             case TableSource.Derived derived -> derived.branches().forEach(this::walkStatement);
@@ -82,6 +128,7 @@ public final class StatementWalker {
             case Node.ScalarSubquery(Statement.Select query) -> walkStatement(query);
             case Node.Exists(Statement.Select query) -> walkStatement(query);
             case Node.InSubquery in -> walkStatement(in.query());
+            case Node.Aggregate aggregate -> aggregate.orderBy().forEach(item -> walkExpression(item.expression()));
             default -> {}
         }
         for (Node child : node.getChildren()) {

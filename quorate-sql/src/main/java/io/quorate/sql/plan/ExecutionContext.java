@@ -1,11 +1,12 @@
 package io.quorate.sql.plan;
 
+import static java.util.Objects.requireNonNull;
+
 import io.quorate.base.SqlException;
 import io.quorate.language.expression.EvaluationContext;
 import io.quorate.language.runtime.MemoryAccount;
 import io.quorate.store.ReadView;
 import io.quorate.transaction.AutoIncrementSequence;
-import io.quorate.transaction.TableLayout;
 import io.quorate.transaction.TableWrites;
 import io.quorate.transaction.Transaction;
 import java.util.List;
@@ -15,14 +16,19 @@ import org.jspecify.annotations.Nullable;
 public interface ExecutionContext extends EvaluationContext {
     Transaction getTransaction();
 
-    /** Checks that the session may write, and passes the write gate of {@code table}. */
-    TableWrites openWrites(TableLayout table, boolean exclusive);
+    /** Returns whether the statement locks the rows of {@code table}, and does not read them from a snapshot. */
+    boolean locksRows(TableUse table);
+
+    /** Returns the transaction's locks and writes in {@code table}, which it has if the statement locks rows there. */
+    @Nullable
+    TableWrites findWrites(TableUse table);
+
+    default TableWrites getWrites(TableUse table) {
+        return requireNonNull(findWrites(table));
+    }
 
     /** Returns the snapshot for a read without locks. Waits while another session or an import excludes that read. */
-    ReadView awaitSnapshot(TableLayout table);
-
-    /** Returns whether the session's read lock on {@code table} has a snapshot that a read with shared locks must use. */
-    boolean replacesSharedLocksWithSnapshot(TableLayout table);
+    ReadView awaitSnapshot(TableUse table);
 
     AutoIncrementSequence getAutoIncrementSequence();
 

@@ -25,14 +25,12 @@ import org.jspecify.annotations.Nullable;
  * @param update whether the statement is an UPDATE
  */
 public record LockingRead(
-        AccessPath path, Statement.Locking mode, @Nullable Ordering ordering, Limit limit, boolean update)
-        implements RowSource {
+        AccessPath path, Statement.Locking mode, @Nullable Ordering ordering, Limit limit, boolean update) {
     /** Ends a statement that finds newly inserted rows to wait for in every scan. */
     private static final int MAX_SCAN_COUNT = 8;
 
-    @Override
-    public boolean produceRows(ExecutionContext context, Predicate<@Nullable Object[]> consumer) {
-        TableWrites writes = context.openWrites(path.getTable(), mode.exclusive());
+    /** Passes the values of the selected rows to {@code consumer} until it returns false. */
+    boolean produceRows(TableWrites writes, ExecutionContext context, Predicate<@Nullable Object[]> consumer) {
         if (context.getTransaction().isRepeatableRead()) {
             // Range locks protect the rows, so a query needs no memory for each of them.
             return new LockingScan(path, writes, mode, context)

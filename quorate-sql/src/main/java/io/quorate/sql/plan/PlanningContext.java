@@ -22,7 +22,13 @@ public record PlanningContext(
         @Nullable String database,
         boolean onlyFullGroupBy,
         Binding binding,
-        Set<String> assignedVariables) {
+        Set<String> assignedVariables,
+        TableUses tables) {
+    /** Resolves a table whose rows the plan accesses. An execution reaches rows only through the result. */
+    public TableUse useTable(TableSource.Named table) {
+        return tables.addUse(table, () -> resolveUserTable(table));
+    }
+
     public String resolveDatabase(TableSource.Named table) {
         String name = table.database() != null ? table.database() : database;
         if (name == null) {
@@ -45,7 +51,7 @@ public record PlanningContext(
     }
 
     /** Returns the table of {@code statement}, or throws error 1109 if its target names another one. */
-    public TableLayout resolveDeleteTarget(Statement.Delete statement) {
+    public TableUse useDeleteTarget(Statement.Delete statement) {
         TableSource.Named table = statement.table();
         TableSource.Named target = statement.target();
 
@@ -57,6 +63,6 @@ public record PlanningContext(
             throw new SqlException(
                     ErrorCode.UNKNOWN_TABLE_REFERENCE, "Unknown table '" + target.name() + "' in MULTI DELETE");
         }
-        return resolveUserTable(table);
+        return useTable(table);
     }
 }

@@ -7,6 +7,7 @@ import io.quorate.language.expression.Evaluator;
 import io.quorate.language.expression.Expression;
 import io.quorate.language.syntax.Node;
 import io.quorate.language.syntax.Statement;
+import io.quorate.language.syntax.TableReference;
 import io.quorate.language.syntax.TableSource;
 import io.quorate.schema.ColumnType;
 import io.quorate.sql.access.AccessPath;
@@ -98,9 +99,10 @@ public final class QueryPlanner {
                 || planning.metadata().isSystemDatabase(planning.resolveDatabase(source))) {
             return planRelationQuery(query, planning, null, true, outputConversion);
         }
-        TableLayout table = planning.resolveUserTable(source);
+        TableUse use = planning.useTable(source);
+        TableLayout table = use.table();
         return new QueryPlanner(query, Scope.ofTable(planning, table, source.alias()), table, true, outputConversion)
-                .planTableQuery(table, source, isInsertSource);
+                .planTableQuery(use);
     }
 
     /** Plans the query of an INSERT, whose decimals keep all their digits until they are stored. */
@@ -176,10 +178,12 @@ public final class QueryPlanner {
         return Expression.ofColumn(projection.get(position).type(), true, position);
     }
 
-    private QueryPlan planTableQuery(TableLayout table, TableSource.Named source, boolean isInsertSource) {
+    private QueryPlan planTableQuery(TableUse use) {
+        TableLayout table = use.table();
+        TableSource.Named source = use.reference().source();
         boolean grouped = aggregation.isGrouped();
         List<Statement.OrderItem> order = grouped ? aggregation.listGroupOrder() : orderBy;
-        boolean[] columns = query.locking() != null || isInsertSource ? null : scope.getUsedColumns();
+        boolean[] columns = use.getMode() == TableReference.Mode.SNAPSHOT ? scope.getUsedColumns() : null;
         AccessPath path = planAccess(
                 table,
                 new AccessRequest(
@@ -190,11 +194,11 @@ public final class QueryPlanner {
             path = extremumPaths.getFirst();
             Limit firstRow = new Limit(Node.Literal.of(1L), null);
             rows = RowSource.concatenate(extremumPaths.stream()
-                    .map(extremumPath -> firstRow.applyTo(createRead(extremumPath, firstRow, isInsertSource), false))
+                    .map(extremumPath -> firstRow.applyTo(createRead(use, extremumPath, firstRow), false))
                     .toList());
         } else {
             boolean limitsTableRows = !grouped && !query.distinct() && having == null;
-            rows = createRead(path, limitsTableRows ? limit : new Limit(null, null), isInsertSource);
+            rows = createRead(use, path, limitsTableRows ? limit : new Limit(null, null));
         }
         return assemblePlan(
                 skipIfHavingIsFalse(rows),
@@ -243,37 +247,28 @@ public final class QueryPlanner {
         return AccessPlanner.planAccess(table, scope.createBinder("where clause"), request);
     }
 
-    /**
-     * Returns the rows of {@code path}, of which the query uses those within {@code rowLimit}. As in MySQL, the query
-     * of an INSERT takes shared locks at REPEATABLE READ unless it has a locking clause.
-     */
-    private RowSource createRead(AccessPath path, Limit rowLimit, boolean isInsertSource) {
-        Statement.Locking locking = query.locking();
-        RowSource snapshotRead = createScan(path);
-        if (locking == null && !isInsertSource) {
+    /** Returns the rows of {@code path}, of which the query uses those within {@code rowLimit}. */
+    private RowSource createRead(TableUse use, AccessPath path, Limit rowLimit) {
+        RowSource snapshotRead = createScan(use, path);
+        if (use.getMode() == TableReference.Mode.SNAPSHOT) {
             return snapshotRead;
         }
-        RowSource lockingRead = new LockingRead(
+        LockingRead lockingRead = new LockingRead(
                 path,
-                locking != null ? locking : Statement.Locking.FOR_SHARE,
+                use.getLocking(),
                 path.isOrdered() || rowLimit.count() == null ? null : new Ordering(sortExpressions, orderBy),
                 rowLimit,
                 false);
-        if (locking != null && locking.exclusive()) {
-            return lockingRead;
-        }
-        return (context, consumer) -> {
-            boolean locksRows = (locking != null || context.getTransaction().isRepeatableRead())
-                    && !context.replacesSharedLocksWithSnapshot(path.getTable());
-            return (locksRows ? lockingRead : snapshotRead).produceRows(context, consumer);
-        };
+        return (context, consumer) -> context.locksRows(use)
+                ? lockingRead.produceRows(context.getWrites(use), context, consumer)
+                : snapshotRead.produceRows(context, consumer);
     }
 
-    private static RowSource createScan(AccessPath path) {
+    private static RowSource createScan(TableUse use, AccessPath path) {
         return (context, consumer) -> IndexScan.scanRows(
                 path,
-                () -> context.awaitSnapshot(path.getTable()),
-                () -> context.getTransaction().findWrites(path.getTable()),
+                () -> context.awaitSnapshot(use),
+                () -> context.findWrites(use),
                 context,
                 (values, _) -> consumer.test(values));
     }

@@ -10,10 +10,13 @@ import io.quorate.language.parse.StatementText;
 import io.quorate.language.runtime.SqlMode;
 import io.quorate.language.runtime.StatementMemory;
 import io.quorate.language.syntax.Statement;
+import io.quorate.language.syntax.StatementWalker;
+import io.quorate.language.syntax.TableReference;
 import io.quorate.schema.Collation;
 import io.quorate.sql.plan.Plan;
 import io.quorate.sql.plan.PlanningContext;
 import io.quorate.sql.plan.QueryPlanner;
+import io.quorate.sql.plan.StatementPlan;
 import io.quorate.sql.write.DeletePlan;
 import io.quorate.sql.write.InsertPlan;
 import io.quorate.sql.write.UpdatePlan;
@@ -35,7 +38,7 @@ final class CachedStatement {
 
     /** A plan with everything that planning depended on. */
     record Variant(
-            Plan plan,
+            StatementPlan plan,
             long bytes,
             long schemaVersion,
             @Nullable String database,
@@ -44,9 +47,9 @@ final class CachedStatement {
             boolean isPrepared,
             List<Binding.TypeGuard> guards,
             List<Consumer<EvaluationContext>> literalChecks) {
-        Plan getCheckedPlan(Execution execution) {
+        StatementPlan getCheckedPlan(Execution execution) {
             if (execution.invocation.source() == null && !literalChecks.isEmpty()) {
-                if (plan instanceof WritePlan
+                if (plan.root() instanceof WritePlan
                         && execution.getStatement() instanceof Statement.DataStatement write
                         && !DataStatementExecutor.hasIgnore(write)) {
                     execution.enforceStrictMode();
@@ -78,11 +81,17 @@ final class CachedStatement {
 
     private final StatementText text;
     private final ParsedStatement parsed;
+    private final List<TableReference> tableReferences;
     private volatile List<Variant> variants = List.of();
 
     CachedStatement(StatementText text) {
         this.text = text;
         this.parsed = StatementParser.parseStatement(text);
+        tableReferences = StatementWalker.listTables(parsed.statement());
+    }
+
+    List<TableReference> getTableReferences() {
+        return tableReferences;
     }
 
     StatementText getText() {
@@ -107,7 +116,7 @@ final class CachedStatement {
     }
 
     /** Returns a plan of {@code statement}, which is this statement or the one that it explains. */
-    Plan getPlan(Statement.DataStatement statement, Catalog catalog, Execution execution) {
+    StatementPlan getPlan(Statement.DataStatement statement, Catalog catalog, Execution execution) {
         StatementMemory memory = execution.getStatementMemory();
         for (Variant variant : variants) {
             if (variant.isValid(catalog, execution)) {
@@ -118,7 +127,8 @@ final class CachedStatement {
         }
         long previousBytes = memory.getAttemptBytes();
         PlanningContext planning = execution.createPlanningContext(catalog);
-        Plan plan = createPlan(statement, planning, execution);
+        StatementPlan plan = new StatementPlan(
+                createPlan(statement, planning, execution), planning.tables().listUses());
         Variant added = new Variant(
                 plan,
                 memory.getAttemptBytes() - previousBytes,

@@ -1,20 +1,14 @@
 package io.quorate.sql.session;
 
-import static java.util.Objects.requireNonNull;
-
 import io.quorate.base.SqlException;
 import io.quorate.commit.CommitService;
-import io.quorate.language.runtime.Role;
 import io.quorate.language.runtime.Suspension;
 import io.quorate.language.syntax.Statement;
-import io.quorate.language.syntax.TableSource;
 import io.quorate.sql.api.UpdateResult;
-import io.quorate.sql.plan.Plan;
 import io.quorate.sql.plan.QueryPlan;
 import io.quorate.sql.plan.RowSource;
+import io.quorate.sql.plan.StatementPlan;
 import io.quorate.sql.write.WritePlan;
-import io.quorate.store.catalog.Catalog;
-import io.quorate.transaction.TableAccess;
 import io.quorate.transaction.Transaction;
 import java.time.Duration;
 import java.util.List;
@@ -29,41 +23,18 @@ record DataStatementExecutor(StatementRunner runner, Execution execution) {
         if (statement instanceof Statement.Select && !selectTimeout.isZero()) {
             execution.control.setTimeout(selectTimeout);
         }
-        if (session.transactions.locks.holdsTableLocks()) {
-            checkTableLocks(statement);
-        }
-        if (statement instanceof Statement.Select select && (select.locking() == null || select.from() == null)) {
-            if (select.from() != null) {
-                session.transactions.checkEpoch();
-                if (session.transactions.hasSnapshot()) {
-                    execution.checkReplicaReadable();
-                } else {
-                    runner.confirmQuery();
-                }
+        StatementAdmission admission = execution.admission;
+        if (!admission.takesLocks()) {
+            admission.admitQuery();
+            if (admission.namesTable()) {
                 leaveEventLoopIfDiskBound();
             }
-            QueryPlan plan = (QueryPlan) execution.getPlan(select);
-            if (plan.access() != null) {
-                // As in MySQL, even a query that reads no row waits for a WRITE lock and begins the transaction.
-                execution.awaitAccess(
-                        plan.access().path().getTable().getDefinition().id(), TableAccess.PLAIN_READ);
-                session.transactions.getOrBeginTransaction();
-            }
-            runQuery(select, plan);
+            StatementPlan plan = execution.getPlan(statement);
+            admission.admitTables(plan.tables());
+            runQuery((Statement.Select) statement, (QueryPlan) plan.root());
             return Outcome.RESULT_SET;
         }
-        session.checkRole(Role.WRITER, "Changing or locking rows");
-        session.transactions.checkEpoch();
-        if (!(statement instanceof Statement.Select select)
-                || requireNonNull(select.locking()).exclusive()) {
-            session.transactions.checkWritable();
-        }
-        long epoch = session.requireWritableEpoch();
-        if (statement instanceof Statement.Insert insert
-                && insert.query() != null
-                && !session.transactions.hasSnapshot()) {
-            runner.confirmRead();
-        }
+        long epoch = admission.admitLocks();
         leaveEventLoopIfDiskBound();
         return executeWithLocks(statement, epoch);
     }
@@ -77,34 +48,6 @@ record DataStatementExecutor(StatementRunner runner, Execution execution) {
         }
     }
 
-    private void checkTableLocks(Statement.DataStatement statement) {
-        switch (statement) {
-            case Statement.Select select ->
-                checkTableLock(
-                        select.from(),
-                        select.locking() != null && select.locking().exclusive());
-            case Statement.Update update -> checkTableLock(update.table(), true);
-            case Statement.Delete delete -> checkTableLock(delete.table(), true);
-            case Statement.Insert insert -> {
-                checkTableLock(insert.table(), true);
-                if (insert.query() != null) {
-                    checkTableLocks(insert.query());
-                }
-            }
-        }
-    }
-
-    private void checkTableLock(@Nullable TableSource source, boolean exclusive) {
-        if (source instanceof TableSource.Named table) {
-            String database = table.database() != null ? table.database() : execution.getDatabase();
-            if (database != null && !execution.session.services.metadata.isSystemDatabase(database)) {
-                Catalog catalog = execution.session.services.store.getCatalog();
-                execution.session.transactions.locks.checkTableLock(
-                        table.alias(), lock -> lock.coversTable(catalog, database, table), exclusive);
-            }
-        }
-    }
-
     private void runQuery(Statement.Select select, QueryPlan plan) {
         SessionStatement.checkColumnCount(plan.columns());
         SessionSettings settings = execution.session.state.getSettings();
@@ -113,9 +56,9 @@ record DataStatementExecutor(StatementRunner runner, Execution execution) {
         results.beginResultSet(plan.columns());
         if (maxRowCount > 0) {
             // A locking query sends no row before it has all its locks, because a deadlock can restart it.
-            RowSource rows = select.locking() == null
-                    ? plan.rows()
-                    : RowSource.fromList(_ -> collectLockedRows(plan, maxRowCount));
+            RowSource rows = execution.admission.takesLocks()
+                    ? RowSource.fromList(_ -> collectLockedRows(plan, maxRowCount))
+                    : plan.rows();
             rows.produceRows(execution, row -> {
                 results.addRow(row);
                 return results.getRowCount() < maxRowCount;
@@ -139,15 +82,19 @@ record DataStatementExecutor(StatementRunner runner, Execution execution) {
         int undoPosition = transaction.getUndoPosition();
         UpdateResult result = null;
         try {
-            Plan plan = execution.getPlan(statement);
-            if (plan instanceof WritePlan write) {
+            StatementPlan plan = execution.getPlan(statement);
+            if (plan.root() instanceof WritePlan) {
+                execution.control.getTrace().markAsWrite();
+            }
+            execution.admission.admitTables(plan.tables());
+            if (plan.root() instanceof WritePlan write) {
                 if (!hasIgnore(statement)) {
                     execution.enforceStrictMode();
                 }
                 if (execution.getCommitTag() != null && !transactions.isMultiStatement()) {
                     execution.effects.refuseStateChanges();
                 }
-                execution.control.getTrace().markAsWrite();
+
                 result = write.executeWrite(execution);
                 checkLayouts();
                 if (transaction.isLarge() && !transactions.isMultiStatement()) {
@@ -155,7 +102,7 @@ record DataStatementExecutor(StatementRunner runner, Execution execution) {
                 }
             } else {
                 runner.results.setBarrier(() -> confirmObservations(transaction, epoch));
-                runQuery((Statement.Select) statement, (QueryPlan) plan);
+                runQuery((Statement.Select) statement, (QueryPlan) plan.root());
             }
         } catch (RuntimeException | StackOverflowError e) {
             transaction.rollbackTo(undoPosition);

@@ -21,8 +21,7 @@ final class DictionaryReads {
     static boolean opensTable(Execution execution) {
         return switch (execution.getStatement()) {
             case Statement.Show show -> readsDictionary(show, execution.getLexicalMode());
-            case Statement.Explain(Statement.DataStatement statement) ->
-                !(statement instanceof Statement.Select select) || select.from() != null;
+            case Statement.Explain _ -> execution.admission.namesTable();
             case Statement.Select select ->
                 select.from() instanceof TableSource.Named table
                         && isDictionaryView(

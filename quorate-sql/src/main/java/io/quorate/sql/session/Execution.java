@@ -1,7 +1,6 @@
 package io.quorate.sql.session;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElseGet;
 
 import io.quorate.base.ErrorCode;
 import io.quorate.base.SqlException;
@@ -18,6 +17,7 @@ import io.quorate.language.runtime.MemoryAccount;
 import io.quorate.language.runtime.SessionOptions;
 import io.quorate.language.runtime.SqlMode;
 import io.quorate.language.runtime.StatementMemory;
+import io.quorate.language.syntax.Node;
 import io.quorate.language.syntax.Statement;
 import io.quorate.schema.TableDefinition;
 import io.quorate.sql.api.PreparedStatement;
@@ -26,19 +26,17 @@ import io.quorate.sql.api.SchemaLock;
 import io.quorate.sql.api.StatementContext;
 import io.quorate.sql.api.UpdateResult;
 import io.quorate.sql.plan.ExecutionContext;
-import io.quorate.sql.plan.Plan;
 import io.quorate.sql.plan.PlanningContext;
 import io.quorate.sql.plan.Scope;
-import io.quorate.store.ImportTargets;
+import io.quorate.sql.plan.StatementPlan;
+import io.quorate.sql.plan.TableUse;
+import io.quorate.sql.plan.TableUses;
 import io.quorate.store.ReadView;
-import io.quorate.store.Store;
 import io.quorate.store.catalog.Catalog;
 import io.quorate.store.payload.SessionResult;
 import io.quorate.transaction.AutoIncrementSequence;
-import io.quorate.transaction.InternalDatabase;
 import io.quorate.transaction.LockRequester;
 import io.quorate.transaction.TableAccess;
-import io.quorate.transaction.TableLayout;
 import io.quorate.transaction.TableWrites;
 import io.quorate.transaction.Transaction;
 import io.quorate.transaction.WriteGate;
@@ -54,6 +52,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +66,7 @@ final class Execution implements ExecutionContext, StatementContext {
     final Invocation invocation;
     final Diagnostics diagnostics = new Diagnostics();
     final SessionEffects effects;
+    final StatementAdmission admission = new StatementAdmission(this);
     private final StatementMemory memory;
     private final @Nullable CommitTag commitTag;
     private @Nullable Instant startTime;
@@ -100,7 +100,7 @@ final class Execution implements ExecutionContext, StatementContext {
         return invocation.statement().getParsed().statement();
     }
 
-    Plan getPlan(Statement.DataStatement statement) {
+    StatementPlan getPlan(Statement.DataStatement statement) {
         return resolveNames(() -> invocation.statement().getPlan(statement, session.services.store.getCatalog(), this));
     }
 
@@ -123,16 +123,22 @@ final class Execution implements ExecutionContext, StatementContext {
                 getDatabase(),
                 hasSqlMode(SqlMode.ONLY_FULL_GROUP_BY),
                 new Binding(this, false),
-                invocation.statement().getParsed().assignedVariables());
+                invocation.statement().getParsed().assignedVariables(),
+                new TableUses(invocation.statement().getTableReferences()));
     }
 
-    /** Returns a binder for expressions outside a plan, which are evaluated on rows of {@code columns}. */
-    ExpressionBinder createBinder(List<ResultColumn> columns) {
-        return new Scope(
-                        createPlanningContext(session.services.store.getCatalog()),
-                        Scope.listEntries(null, "", columns),
-                        null)
-                .createBinder("field list");
+    /** Binds and admits an expression outside a plan, which is evaluated on rows of {@code columns}. */
+    Expression bindExpression(List<ResultColumn> columns, Function<ExpressionBinder, Expression> binding) {
+        admission.admitExpression();
+        PlanningContext planning = createPlanningContext(session.services.store.getCatalog());
+        Scope scope = new Scope(planning, Scope.listEntries(null, "", columns), null);
+        Expression expression = resolveNames(() -> binding.apply(scope.createBinder("field list")));
+        admission.admitTables(planning.tables().listUses());
+        return expression;
+    }
+
+    Expression bindExpression(Node node) {
+        return bindExpression(List.of(), binder -> binder.bindNode(node));
     }
 
     /** Makes invalid data an error if the session is in strict mode. */
@@ -310,107 +316,23 @@ final class Execution implements ExecutionContext, StatementContext {
     }
 
     @Override
-    public TableWrites openWrites(TableLayout table, boolean exclusive) {
-        InternalDatabase.checkWriteAccess(table.getDefinition().database(), session.options);
-        session.services
-                .store
-                .getImportTargets()
-                .checkWriteAccess(table.getDefinition().database());
-        if (holdsImportSnapshot(table)) {
-            throw new SqlException(
-                    ErrorCode.DATABASE_ACCESS_DENIED,
-                    "Access denied to database '%s': this transaction reads a snapshot of its import, and can lock no row until UNLOCK TABLES"
-                            .formatted(table.getDefinition().database()));
-        }
-        long epoch = requireWritableEpoch();
-        if (session.services.commitService.getUnrestrictedEpoch() != epoch) {
-            throw session.services.commitService.createWriteRefusal();
-        }
-        return getTransaction().openWrites(table, exclusive, epoch, createLockRequester());
+    public boolean locksRows(TableUse table) {
+        return admission.locksRows(table);
     }
 
     @Override
-    public boolean replacesSharedLocksWithSnapshot(TableLayout table) {
-        // A transaction can outlast the global read lock, and then relies on its row locks.
-        return (session.transactions.locks.holdsTableLocks() || !session.isInTransaction())
-                && holdsImportSnapshot(table);
-    }
-
-    private boolean holdsImportSnapshot(TableLayout table) {
-        return session.transactions.holdsSessionLocks() && findImportSnapshot(table.getDefinition()) != null;
+    public @Nullable TableWrites findWrites(TableUse table) {
+        return admission.findWrites(table);
     }
 
     @Override
-    public ReadView awaitSnapshot(TableLayout table) {
-        Transaction importSnapshot = findImportSnapshot(table.getDefinition());
-        if (importSnapshot != null && !session.transactions.hasSnapshot()) {
-            // A locking read has no confirmation yet, and later reads use the snapshot that it opens.
-            runner.confirmQuery();
-        }
-        if (importSnapshot != null || session.transactions.hasSnapshot()) {
-            awaitAccess(table.getDefinition().id(), TableAccess.PLAIN_READ);
-        } else {
-            openConsistentSnapshot(table.getDefinition());
-        }
-        ReadView snapshot = getTransaction().getSnapshot(table);
-        if (importSnapshot != null) {
-            // The transaction's own snapshot is now open too, which retains importSnapshot until the transaction ends.
-            snapshot = importSnapshot.getSnapshot(table);
-        }
-        ImportedRows.checkSnapshot(session.services.store, table.getDefinition().database(), snapshot);
-        ShownTables shownTables = findShownTables();
-        if (shownTables != null) {
-            shownTables.checkColumns(table.getDefinition());
-        }
-        return snapshot;
-    }
-
-    /** Returns the one of the {@link ImportSnapshots} from which the session must read {@code table}, or null. */
-    private @Nullable Transaction findImportSnapshot(TableDefinition table) {
-        SessionLocks locks = session.transactions.locks;
-        if (locks.getSnapshot() != null || (locks.holdsTableLocks() && !locks.holdsOnlyReadLock(table.id()))) {
-            return null;
-        }
-        if (locks.holdsLocks()) {
-            session.transactions.importSnapshots.awaitSnapshot(table.database(), createLockRequester());
-        }
-        return session.transactions.importSnapshots.findSnapshot(table.database());
-    }
-
-    /** A WRITE lock or an imported transaction can begin between the waits and the snapshot, which is then discarded. */
-    private void openConsistentSnapshot(TableDefinition table) {
-        Store store = session.services.store;
-        ImportTargets imports = store.getImportTargets();
-        WriteGate gate = session.services.getTransactions().getGate();
-        while (true) {
-            long writeLockCount = gate.getWriteLockCount();
-            if (imports.mayHavePartialTransaction(store.getAppliedIndex())) {
-                ImportedRows.awaitWholeTransactions(store, table.database(), createLockRequester());
-            }
-            awaitAccess(table.id(), TableAccess.PLAIN_READ);
-            ReadView snapshot = getTransaction().openSnapshot();
-            if (gate.getWriteLockCount() == writeLockCount
-                    && !imports.hasPartialTransaction(table.database(), snapshot)) {
-                return;
-            }
-            getTransaction().closeSnapshot();
-        }
+    public ReadView awaitSnapshot(TableUse table) {
+        return admission.awaitSnapshot(table);
     }
 
     @Override
     public void recordShownTable(TableDefinition table) {
-        if (session.transactions.hasSnapshot()) {
-            session.transactions.shownTables =
-                    requireNonNullElseGet(findShownTables(), () -> new ShownTables(getTransaction()));
-            session.transactions.shownTables.addTable(table);
-        }
-    }
-
-    private @Nullable ShownTables findShownTables() {
-        if (session.transactions.shownTables != null && !session.transactions.shownTables.belongsTo(getTransaction())) {
-            session.transactions.shownTables = null;
-        }
-        return session.transactions.shownTables;
+        new SnapshotProvider(this).recordShownTable(table);
     }
 
     @Override

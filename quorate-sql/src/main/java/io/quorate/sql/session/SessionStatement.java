@@ -50,10 +50,8 @@ final class SessionStatement implements PreparedStatement {
     /** Plans the statement without running it, to check it and to find its result columns. */
     Outcome describeColumns(Execution execution) {
         if (execution.getStatement() instanceof Statement.DataStatement syntax) {
-            if (!(syntax instanceof Statement.Select select && select.from() == null)) {
-                execution.runner.confirmQuery();
-            }
-            if (execution.getPlan(syntax) instanceof QueryPlan query) {
+            execution.admission.admitPreparation();
+            if (execution.getPlan(syntax).root() instanceof QueryPlan query) {
                 columns = query.columns();
                 if (syntax instanceof Statement.Select select
                         && select.items().stream()
@@ -77,7 +75,8 @@ final class SessionStatement implements PreparedStatement {
         @Nullable Object[] parameters = execution.invocation.parameters();
         Arrays.fill(parameters, 1L);
         try {
-            List<ResultColumn> integerColumns = ((QueryPlan) execution.getPlan(select)).columns();
+            List<ResultColumn> integerColumns =
+                    ((QueryPlan) execution.getPlan(select).root()).columns();
             List<ResultColumn> merged = new ArrayList<>(columns);
             for (int index = 0; index < merged.size(); index++) {
                 ResultColumn column = integerColumns.get(index);

@@ -77,7 +77,8 @@ final class StatementExecutor {
             case Statement.Show show -> runner.results.writeRowSet(executeShow(show));
             case Statement.Explain(Statement.DataStatement statement) -> {
                 runner.confirmRead();
-                yield runner.results.writeRowSet(Explanation.explainPlan(statement, execution.getPlan(statement)));
+                yield runner.results.writeRowSet(Explanation.explainPlan(
+                        statement, execution.getPlan(statement).root()));
             }
         };
     }
@@ -153,6 +154,13 @@ final class StatementExecutor {
 
     /** Evaluates and checks all values before it changes any variable, as MySQL does. */
     private void setVariables(List<Statement.Assignment> assignments) {
+        if (TransactionRole.classifyStatement(execution) == TransactionRole.CONTINUES) {
+            // A subquery must not begin a transaction in place of a lost one.
+            SqlException earlierLoss = session.lostTransaction.reportLoss(execution);
+            if (earlierLoss != null) {
+                throw earlierLoss;
+            }
+        }
         SessionSettings settings = session.state.getSettings();
         List<Runnable> userAssignments = new ArrayList<>();
         List<String> sessionVariableNames = new ArrayList<>();
@@ -214,7 +222,7 @@ final class StatementExecutor {
 
     /** Returns the action that assigns the current value of {@code node} to the user variable {@code name}. */
     private Runnable evaluateAssignment(String name, Node node) {
-        Expression operand = execution.createBinder(List.of()).bindNode(node);
+        Expression operand = execution.bindExpression(node);
         Expression source = Conversions.toVariableValue(operand);
         Object value = Conversions.encodeSignedness(source.evaluate(execution), source.type());
         boolean hasConnectionCollation =
@@ -224,8 +232,7 @@ final class StatementExecutor {
     }
 
     private @Nullable Object evaluateNode(Node node) {
-        return Conversions.toVariableValue(execution.createBinder(List.of()).bindNode(node))
-                .evaluate(execution);
+        return Conversions.toVariableValue(execution.bindExpression(node)).evaluate(execution);
     }
 
     private void useDatabase(String database) {
@@ -239,7 +246,7 @@ final class StatementExecutor {
     }
 
     private void killSession(Statement.Kill kill) {
-        Object id = Conversions.toInteger(execution.createBinder(List.of()).bindNode(kill.connectionId()))
+        Object id = Conversions.toInteger(execution.bindExpression(kill.connectionId()))
                 .evaluate(execution);
         SqlSession target = id instanceof Long number ? session.services.sessions.get(number) : null;
         if (target == null) {
@@ -299,7 +306,7 @@ final class StatementExecutor {
         runner.confirmRead();
         RowSet all = execution.resolveNames(() -> session.services.metadata.executeShow(show, execution));
         execution.checkReplicaReadable();
-        Expression condition = execution.createBinder(all.columns()).bindCondition(show.where());
+        Expression condition = execution.bindExpression(all.columns(), binder -> binder.bindCondition(show.where()));
         return new RowSet(
                 all.columns(),
                 all.rows().stream()

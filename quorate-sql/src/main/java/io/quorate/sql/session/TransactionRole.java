@@ -2,7 +2,6 @@ package io.quorate.sql.session;
 
 import io.quorate.language.syntax.Node;
 import io.quorate.language.syntax.Statement;
-import io.quorate.language.syntax.TableSource;
 
 /** What a statement can do to the session's open transaction. */
 enum TransactionRole {
@@ -14,9 +13,9 @@ enum TransactionRole {
     static TransactionRole classifyStatement(Execution execution) {
         return switch (execution.getStatement()) {
             case Statement.EndTransaction(boolean commit) -> commit ? COMMITS : ROLLS_BACK;
-            case Statement.Select select ->
-                select.from() instanceof TableSource.Named table && isUserTable(table, execution) ? CONTINUES : NONE;
-            case Statement.SetVariables set -> assignsAutocommit(set) ? COMMITS : NONE;
+            case Statement.SetVariables set when assignsAutocommit(set) -> COMMITS;
+            case Statement.Select _, Statement.SetVariables _, Statement.Do _, Statement.Kill _, Statement.Show _ ->
+                execution.admission.namesUserTable() ? CONTINUES : NONE;
             case Statement.DataStatement _, Statement.Savepoint _ -> CONTINUES;
             case Statement.Begin _,
                     Statement.LockTables _,
@@ -27,11 +26,8 @@ enum TransactionRole {
             case Statement.RollbackToSavepoint _,
                     Statement.ReleaseSavepoint _,
                     Statement.SetNextTransaction _,
-                    Statement.Do _,
                     Statement.Use _,
-                    Statement.Kill _,
                     Statement.ShowWarnings _,
-                    Statement.Show _,
                     Statement.Explain _ -> NONE;
         };
     }
@@ -44,10 +40,5 @@ enum TransactionRole {
         return set.assignments().stream()
                 .anyMatch(assignment -> assignment.target() instanceof Node.SystemVariable variable
                         && variable.name().equals("autocommit"));
-    }
-
-    private static boolean isUserTable(TableSource.Named table, Execution execution) {
-        String database = table.database() != null ? table.database() : execution.getDatabase();
-        return database != null && !execution.session.services.metadata.isSystemDatabase(database);
     }
 }

@@ -5,6 +5,7 @@ import io.quorate.sql.api.UpdateResult;
 import io.quorate.sql.plan.ExecutionContext;
 import io.quorate.sql.plan.PlanningContext;
 import io.quorate.sql.plan.Scope;
+import io.quorate.sql.plan.TableUse;
 import io.quorate.transaction.LockedRow;
 import io.quorate.transaction.TableLayout;
 import io.quorate.transaction.TableWrites;
@@ -12,11 +13,12 @@ import java.util.List;
 
 /** The plan of a DELETE. */
 public final class DeletePlan implements WritePlan {
-    private final TableLayout table;
+    private final TableUse target;
     private final RowSelector selector;
 
     public DeletePlan(Statement.Delete statement, PlanningContext planning) {
-        table = planning.resolveDeleteTarget(statement);
+        target = planning.useDeleteTarget(statement);
+        TableLayout table = target.table();
         Scope scope = Scope.ofTable(planning, table, statement.table().alias());
         selector = new RowSelector(table, statement.table(), statement.selection(), scope, false);
     }
@@ -28,7 +30,7 @@ public final class DeletePlan implements WritePlan {
 
     @Override
     public UpdateResult executeWrite(ExecutionContext context) {
-        TableWrites writes = context.openWrites(table, true);
+        TableWrites writes = context.getWrites(target);
         List<LockedRow> rows = selector.lockRows(writes, context);
         rows.forEach(writes::deleteRow);
         return new UpdateResult(rows.size(), 0, "");

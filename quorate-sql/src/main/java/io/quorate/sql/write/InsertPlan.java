@@ -17,6 +17,7 @@ import io.quorate.sql.plan.PlanningContext;
 import io.quorate.sql.plan.QueryPlan;
 import io.quorate.sql.plan.QueryPlanner;
 import io.quorate.sql.plan.Scope;
+import io.quorate.sql.plan.TableUse;
 import io.quorate.transaction.RowLocker;
 import io.quorate.transaction.TableLayout;
 import io.quorate.transaction.TableWrites;
@@ -36,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * @param query the source of the rows of INSERT ... SELECT
  */
 public record InsertPlan(
-        TableLayout table,
+        TableUse target,
         int[] positions,
         int[] omittedPositions,
         List<List<ColumnAssignment>> rows,
@@ -46,12 +47,17 @@ public record InsertPlan(
         boolean replace)
         implements WritePlan {
     public InsertPlan {
-        rows.forEach(assignments -> ColumnAssignment.checkTargets(table, assignments));
-        ColumnAssignment.checkTargets(table, onDuplicate);
+        rows.forEach(assignments -> ColumnAssignment.checkTargets(target.table(), assignments));
+        ColumnAssignment.checkTargets(target.table(), onDuplicate);
+    }
+
+    TableLayout table() {
+        return target.table();
     }
 
     public static InsertPlan of(Statement.Insert statement, PlanningContext planning) {
-        TableLayout table = planning.resolveUserTable(statement.table());
+        TableUse target = planning.useTable(statement.table());
+        TableLayout table = target.table();
         List<Scope.Entry> columns =
                 Scope.listEntries(table.getDefinition(), statement.table().alias());
         Scope scope = new Scope(planning, columns, null);
@@ -70,7 +76,7 @@ public record InsertPlan(
         QueryPlan query =
                 statement.query() == null ? null : planQuery(statement.query(), planning, table, scope, positions);
         return new InsertPlan(
-                table,
+                target,
                 positions,
                 omittedPositions,
                 rows,
@@ -189,8 +195,8 @@ public record InsertPlan(
 
     @Override
     public UpdateResult executeWrite(ExecutionContext context) {
-        // Passing the write gate can restart the statement, so it precedes the query, which can have side effects.
-        TableWrites writes = context.openWrites(table, true);
+        TableLayout table = target.table();
+        TableWrites writes = context.getWrites(target);
         // The query ends before the first write, so it never reads an inserted row.
         List<@Nullable Object[]> valueRows =
                 query == null ? context.getAdditionalRows() : query.rows().collectRows(context, Long.MAX_VALUE);

@@ -5,6 +5,7 @@ import io.quorate.sql.api.UpdateResult;
 import io.quorate.sql.plan.ExecutionContext;
 import io.quorate.sql.plan.PlanningContext;
 import io.quorate.sql.plan.Scope;
+import io.quorate.sql.plan.TableUse;
 import io.quorate.transaction.LockedRow;
 import io.quorate.transaction.TableLayout;
 import io.quorate.transaction.TableWrites;
@@ -12,13 +13,14 @@ import java.util.List;
 
 /** The plan of an UPDATE. All rows are selected before the first is changed, so none is changed twice. */
 public final class UpdatePlan implements WritePlan {
-    private final TableLayout table;
+    private final TableUse target;
     private final RowSelector selector;
     private final List<ColumnAssignment> assignments;
     private final boolean ignore;
 
     public UpdatePlan(Statement.Update statement, PlanningContext planning) {
-        table = planning.resolveUserTable(statement.table());
+        target = planning.useTable(statement.table());
+        TableLayout table = target.table();
         Scope scope = Scope.ofTable(planning, table, statement.table().alias());
         selector = new RowSelector(table, statement.table(), statement.selection(), scope, true);
         assignments = ColumnAssignment.bindAll(
@@ -34,7 +36,7 @@ public final class UpdatePlan implements WritePlan {
 
     @Override
     public UpdateResult executeWrite(ExecutionContext context) {
-        TableWrites writes = context.openWrites(table, true);
+        TableWrites writes = context.getWrites(target);
         RowEditor editor = new RowEditor(writes, context, ignore);
         List<LockedRow> rows = selector.lockRows(writes, context);
         int changedCount = 0;

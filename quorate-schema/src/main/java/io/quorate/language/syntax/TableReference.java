@@ -1,0 +1,18 @@
+package io.quorate.language.syntax;
+
+/** One occurrence of a table's name in a statement, and how the statement accesses that table. */
+public record TableReference(TableSource.Named source, Mode mode, Statement.LockWait lockWait) {
+    /** The locks that a statement takes on the rows of a table. */
+    public enum Mode {
+        SNAPSHOT,
+        /** A table that an UPDATE or INSERT ... SELECT reads: shared locks at REPEATABLE READ, and otherwise a snapshot. */
+        WRITE_SOURCE,
+        SHARED,
+        /** FOR UPDATE, or the target of a write. */
+        EXCLUSIVE;
+
+        public boolean mayReadSnapshot() {
+            return this == SNAPSHOT || this == WRITE_SOURCE;
+        }
+    }
+}

@@ -1,0 +1,25 @@
+package io.quorate.sql.plan;
+
+import io.quorate.language.syntax.Statement;
+import io.quorate.language.syntax.TableReference;
+import io.quorate.transaction.TableLayout;
+
+/**
+ * One reference of a plan to a user table.
+ *
+ * @param index its position in {@link StatementPlan#tables}
+ */
+public record TableUse(int index, TableLayout table, TableReference reference) {
+    public long getTableId() {
+        return table.getDefinition().id();
+    }
+
+    public TableReference.Mode getMode() {
+        return reference.mode();
+    }
+
+    /** Returns how the rows are locked, if they are. */
+    Statement.Locking getLocking() {
+        return new Statement.Locking(getMode() == TableReference.Mode.EXCLUSIVE, reference.lockWait());
+    }
+}
