@@ -9,6 +9,7 @@ import io.quorate.store.bulk.KeyspaceView;
 import io.quorate.store.bulk.RangeSplitter;
 import io.quorate.store.entry.KeyRange;
 import java.io.IOException;
+import java.nio.file.Path;
 
 /** The resources of one run of a build, which ends with a restart or a failure. Only the build thread uses {@code work}. */
 record BuildContext(
@@ -44,6 +45,11 @@ record BuildContext(
         return totalBytes <= limits().maxCachedBytes()
                 ? FileAccess.CACHED
                 : FileAccess.selectDirectIfSupported(manifest.getPath());
+    }
+
+    /** Returns the directory of the links to the input files of open tasks. */
+    Path getLinkDirectory() {
+        return manifest.getDirectory().resolve("inputs");
     }
 
     long getTaskBytes() {

@@ -4,7 +4,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.quorate.migration.shadow.ShadowLayout.Part;
 import io.quorate.migration.shadow.ShadowProgress.Phase;
+import io.quorate.platform.Directories;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -43,6 +45,8 @@ final class BuildPipeline {
             context.workers().awaitAll(List.of(stateFlush));
         }
         environment.throttle().setFileAccess(context.selectFileAccess());
+        Directories.deleteRecursively(context.getLinkDirectory());
+        Files.createDirectory(context.getLinkDirectory());
         recoverTasks(unmergedResults);
         InitialSource initialSource = InitialSource.measureOnce(context);
         try (ConflictMonitor conflictMonitor = new ConflictMonitor(context)) {

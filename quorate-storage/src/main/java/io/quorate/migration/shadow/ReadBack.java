@@ -7,6 +7,7 @@ import io.quorate.store.bulk.KeyspaceView;
 import io.quorate.store.entry.EntryCursor;
 import io.quorate.store.entry.KeyRange;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
 /** Reads each range of a part once it is complete, for its digest and its duplicate keys. */
 final class ReadBack implements Pass {
@@ -64,31 +65,18 @@ final class ReadBack implements Pass {
     }
 
     @Override
-    public void runTask(TaskExecution execution) throws IOException {
-        Digest digest = execution.getDigest(part.number());
-        DuplicateDetector detector = new DuplicateDetector(context.layout(), part);
-        execution.readRange(keyspace, execution.isIteratorSample(), entries -> {
-            while (entries.advance()) {
-                digest.addHash(
-                        -1, Digest.hashEntry(entries.getArray(), 0, entries.getKeyLength(), entries.getValueLength()));
-                checkUniqueness(entries, detector, execution);
-                execution.countEntry(entries);
-            }
-        });
-        byte[] end = execution.getRange().end();
-        if (end != null && part.mayHaveDuplicates()) {
-            // Two duplicates can lie on either side of a range boundary.
-            try (EntryCursor following = execution.getView(keyspace).openCursor(new KeyRange(end, null))) {
-                if (following.advance()) {
-                    checkUniqueness(following, detector, execution);
-                }
-            }
-        }
+    public PreparedTask prepareTask(PreparedTask.Source source) throws IOException {
+        return source.prepareRead(keyspace, findFollowingKey(source));
     }
 
-    private void checkUniqueness(EntryCursor entry, DuplicateDetector detector, TaskExecution execution) {
-        if (part.mayHaveDuplicates() && detector.addKey(entry.getArray(), entry.getKeyLength())) {
-            execution.addSuspect(new Suspect(Suspect.Kind.DUPLICATE, part.number(), detector.copyPrefix()));
+    /** Two duplicates can lie on either side of a range boundary. */
+    private byte @Nullable [] findFollowingKey(PreparedTask.Source source) throws IOException {
+        byte[] end = source.task().getRange().end();
+        if (end == null || !part.mayHaveDuplicates()) {
+            return null;
+        }
+        try (EntryCursor following = source.getView(keyspace).openCursor(new KeyRange(end, null))) {
+            return following.advance() ? following.copyKey() : null;
         }
     }
 }

@@ -5,6 +5,7 @@ import io.quorate.base.ByteWriter;
 import io.quorate.migration.sort.SortedRun;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * What a task found and wrote.
@@ -48,6 +49,16 @@ record TaskResult(
                 reader.readList(() -> SortedRun.readReferences(reader, directory)),
                 Digest.readDigests(reader),
                 reader.readList(() -> Suspect.decode(reader.readSizedBytes())));
+    }
+
+    /** Returns the names of the table files and the sorted runs. */
+    List<String> listFileNames() {
+        return Stream.concat(
+                        fileNames.stream(),
+                        runs.stream()
+                                .flatMap(List::stream)
+                                .map(run -> String.valueOf(run.path().getFileName())))
+                .toList();
     }
 
     byte[] encode() {

@@ -7,13 +7,11 @@ import io.quorate.migration.pacing.Throttle.WorkMeter;
 import io.quorate.migration.pacing.WorkerPool;
 import io.quorate.store.entry.EntryCursor;
 import io.quorate.store.entry.KeyRange;
-import io.quorate.store.entry.MergingCursor;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 
@@ -47,13 +45,9 @@ public final class RunMerger {
         void consumeSection(Section section) throws IOException;
     }
 
-    /** Consecutive ranges, each of the size of one task. {@code cursorFactory} also accepts any other range. */
+    /** Consecutive ranges of {@code runs}, each of the size of one task. */
     public record Section(
-            String name,
-            double fraction,
-            boolean isIntermediate,
-            List<KeyRange> ranges,
-            Function<KeyRange, EntryCursor> cursorFactory) {}
+            String name, double fraction, boolean isIntermediate, List<SortedRun> runs, List<KeyRange> ranges) {}
 
     private record Input(String name, List<SortedRun> runs, double fraction, boolean isIntermediate) {}
 
@@ -61,7 +55,7 @@ public final class RunMerger {
     private final Throttle throttle;
     private final WorkerPool workers;
     private final StepRunner steps;
-    private final FramePool framePool = new FramePool();
+    private final RunReader runReader = new RunReader();
 
     /** Intermediate runs are written to {@code directory}. */
     public RunMerger(Path directory, Throttle throttle, WorkerPool workers, StepRunner steps) {
@@ -84,7 +78,7 @@ public final class RunMerger {
                     (number, range) -> job.run(new Partition(
                             section.name() + "-" + number,
                             section.fraction() / section.ranges().size(),
-                            () -> section.cursorFactory().apply(range))));
+                            () -> runReader.openRuns(section.runs(), range))));
             if (section.isIntermediate()) {
                 workers.awaitAll(sectionResults);
             }
@@ -105,12 +99,8 @@ public final class RunMerger {
         List<KeyRange> ranges = KeyRange.readRanges(plan);
         double fraction = input.fraction() / ranges.size();
         if (groupSize >= input.runs().size()) {
-            consumer.consumeSection(new Section(
-                    input.name(),
-                    input.fraction(),
-                    input.isIntermediate(),
-                    ranges,
-                    range -> openRuns(input.runs(), range)));
+            consumer.consumeSection(
+                    new Section(input.name(), input.fraction(), input.isIntermediate(), input.runs(), ranges));
             return;
         }
         List<List<SortedRun>> groups =
@@ -147,7 +137,7 @@ public final class RunMerger {
 
     private List<SortedRun> combineRuns(List<SortedRun> runs, KeyRange range, Path outputPath) throws IOException {
         try (WorkMeter meter = throttle.startTask();
-                EntryCursor entries = openRuns(runs, range)) {
+                EntryCursor entries = runReader.openRuns(runs, range)) {
             if (!entries.advance()) {
                 return List.of();
             }
@@ -157,10 +147,5 @@ public final class RunMerger {
                 return List.of(writer.finish());
             }
         }
-    }
-
-    private EntryCursor openRuns(List<SortedRun> runs, KeyRange range) {
-        return new MergingCursor(
-                runs.stream().map(run -> new RunCursor(run, range, framePool)).toList(), range);
     }
 }
