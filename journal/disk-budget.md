@@ -39,6 +39,25 @@ docs/disk-space.md lists its thresholds.
 - **Always giving the space of builds to an incoming snapshot** (found by reading). A left-out node whose snapshot could never
   fit would have deleted the build that was its other way to catch up.
 
+## What the reserve has to cover
+
+A migration of 32 million rows (8,442 MiB) was refused on machines with 24 GiB free: it needed 8,997 MiB, and 8,028 to 8,991 were left above 1.5 reserves of 4 GiB.
+The reserve was a sixteenth of the file system's nominal size, which there includes blocks that only another user may take.
+
+| Use of the reserve | Bound | Its share |
+|---|---|---|
+| A flush, and the log | 256 MiB of memtables | A quarter |
+| One compaction below level 0; `CompactionLimiter` delays the others | Was 25 files, and is now 10: 640 MiB. Such a compaction normally takes one file and the ten or fewer that it overlaps. | Three quarters |
+| The compaction of level 0 with the level below it | **None.** It is about 0.5 GiB under a steady load, and can be several GiB after a bulk load. | The same |
+
+Only the last needed 4 GiB, and only at times. The reserve is now 1.5 GiB, and grows with the measured size of that compaction up to its former value. So it is
+never smaller than before while the space is needed. A fixed 1.5 GiB would have let a bulk load fill the disk until level 0 could not be compacted.
+
+By the figures above, the nodes now have 11,868 to 12,831 MiB for that build, and at its estimated peak 2.1 GiB more than the level at which they release the log of absent
+members. The estimate and the log's retention were left alone: retained log already counts as free for a build. This is computed; the run has not been repeated.
+
+A compaction that starved for more than 5 s could also cause the deletion of a build by its temporary output. That threshold now has the same credit as the one for growth.
+
 ## Not solved
 
 If another program takes all space as soon as it is free, [the flush that must precede a drop cannot run](bugs/bug-drop-on-exhausted-disk.md).

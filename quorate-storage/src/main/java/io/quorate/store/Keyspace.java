@@ -192,10 +192,14 @@ public final class Keyspace extends ReferenceCounted {
     }
 
     int countLevel0Files() {
+        return Integer.parseInt(readTextProperty("rocksdb.num-files-at-level0"));
+    }
+
+    String readTextProperty(String property) {
         try {
-            return Integer.parseInt(getRocksDb().getProperty(handle, "rocksdb.num-files-at-level0"));
+            return getRocksDb().getProperty(handle, property);
         } catch (RocksDBException e) {
-            throw new StoreException("cannot count the files of " + this, e);
+            throw new StoreException("cannot read " + property + " of " + this, e);
         }
     }
 

@@ -39,6 +39,9 @@ final class RocksOptions implements AutoCloseable {
     /** A memtable filter is allocated in full even for an idle keyspace, so their number is bounded. */
     private static final int MAX_MEMTABLE_FILTER_COUNT = 128;
 
+    /** The disk reserve must cover a compaction of this many files. */
+    private static final int MAX_COMPACTION_FILE_COUNT = 10;
+
     private static final long UNREACHABLE_FILE_BYTES = 1L << 61;
 
     private final BloomFilter bloomFilter = new BloomFilter(10);
@@ -163,7 +166,7 @@ final class RocksOptions implements AutoCloseable {
     /** A compaction holds its input and its output, and must fit in the reserve of a small file system. */
     void limitCompactionBytes(long fileSystemBytes) {
         long fileBytes = keyspaceOptions.targetFileSizeBase();
-        long maxBytes = Math.clamp(fileSystemBytes / 48, 3 * fileBytes, 25 * fileBytes);
+        long maxBytes = Math.clamp(fileSystemBytes / 48, 3 * fileBytes, MAX_COMPACTION_FILE_COUNT * fileBytes);
         keyspaceOptions.setMaxCompactionBytes(maxBytes);
         filteredKeyspaceOptions.setMaxCompactionBytes(maxBytes);
     }

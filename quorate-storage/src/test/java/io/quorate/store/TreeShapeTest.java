@@ -1,6 +1,7 @@
 package io.quorate.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -50,6 +51,28 @@ class TreeShapeTest {
             assertThat(indebted.getThrottle().recordWrite(1 << 20)).isPositive();
             assertThat(openKeyspace(store, "other").getThrottle().recordWrite(1 << 20))
                     .isZero();
+        }
+    }
+
+    @Test
+    void backlogHasTheInputOfTheCompactionOfLevel0() throws RocksDBException {
+        try (Store store = Store.open(directory, StoreOptions.SMALL)) {
+            Keyspace rows = openKeyspace(store, "rows");
+            RocksDB rocksDb = rows.getRocksDb();
+            rows.setOptions(MutableColumnFamilyOptions.builder()
+                    .setDisableAutoCompactions(true)
+                    .build());
+            for (int round = 0; round < 2; round++) {
+                rocksDb.compactRange(rows.getHandle());
+                assertThat(store.measureCompactionBacklog().level0CompactionBytes())
+                        .isZero();
+                for (int batch = 0; batch < 80; batch++) {
+                    writeRandomRows(store, rows, ROWS_PER_BATCH);
+                }
+                store.flush();
+                assertThat(store.measureCompactionBacklog().level0CompactionBytes())
+                        .isCloseTo(rows.getFileBytes(), within(1L << 20));
+            }
         }
     }
 

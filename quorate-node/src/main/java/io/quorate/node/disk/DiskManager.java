@@ -87,7 +87,7 @@ public final class DiskManager implements AutoCloseable {
         tasks.add(PeriodicTask.start("divide the disk", DECISION_INTERVAL, this::runPolicy));
         tasks.add(PeriodicTask.start("maintain the storage", DECISION_INTERVAL, driver::maintainStorage));
         tasks.add(PeriodicTask.start("compact deleted rows", COMPACTION_INTERVAL, this::compactDeletedRows));
-        tasks.add(PeriodicTask.start("limit the compactions", DECISION_INTERVAL, limiter::updateLimit));
+        tasks.add(PeriodicTask.start("limit the compactions", DECISION_INTERVAL, this::limitCompactions));
         tasks.add(PeriodicTask.start("reserve space for flushes", DECISION_INTERVAL, this::reserveFlushSpace));
         tasks.add(PeriodicTask.start("probe the disk of the tables", PROBE_INTERVAL, probe::readBlock));
     }
@@ -140,6 +140,11 @@ public final class DiskManager implements AutoCloseable {
         if (decision.deletesBuild()) {
             consumers.diskSpace().requestDeletion();
         }
+    }
+
+    private void limitCompactions() {
+        meter.setLevel0CompactionBytes(store.measureCompactionBacklog().level0CompactionBytes());
+        limiter.updateLimit();
     }
 
     private void publishMeasurement(Measurement measurement) {

@@ -27,6 +27,7 @@ public final class DiskMeter {
     private final LogSettings settings;
     private final @Nullable ByteSize configuredRetention;
     private volatile long injectedRetentionBytes;
+    private volatile long level0CompactionBytes;
 
     /** {@code retention} is null unless the cluster file sets it. */
     public DiskMeter(Path tablesDirectory, Path logDirectory, LogSettings settings, @Nullable ByteSize retention)
@@ -45,6 +46,11 @@ public final class DiskMeter {
             throw OperationException.ofInvalidInput("bytes=" + byteCount + ", expected 0 or more");
         }
         injectedRetentionBytes = byteCount;
+    }
+
+    /** The reserve of the tables' file system grows to cover a compaction of {@code byteCount}. */
+    void setLevel0CompactionBytes(long byteCount) {
+        level0CompactionBytes = byteCount;
     }
 
     DiskUsage measureUsage(RetainedLog log) {
@@ -76,12 +82,17 @@ public final class DiskMeter {
         File directory = new File(System.getProperty("java.io.tmpdir"));
         long totalBytes = directory.getTotalSpace();
         FileSystemSpace space =
-                FileSystemSpace.of(directory.getUsableSpace(), totalBytes, LogSettings.SMALL.retentionBytes());
+                FileSystemSpace.of(directory.getUsableSpace(), totalBytes, LogSettings.SMALL.retentionBytes(), 0);
         // A file system without a size limit reports 0.
         return totalBytes == 0 ? Long.MAX_VALUE : space.freeBytes() - space.reserveBytes() / TEMPORARY_MARGIN_DIVISOR;
     }
 
     private FileSystemSpace measureSpace(File directory) {
-        return FileSystemSpace.of(directory.getUsableSpace(), directory.getTotalSpace(), settings.retentionBytes());
+        boolean holdsTables = !isLogSeparate || directory.equals(tablesDirectory);
+        return FileSystemSpace.of(
+                directory.getUsableSpace(),
+                directory.getTotalSpace(),
+                settings.retentionBytes(),
+                holdsTables ? level0CompactionBytes : 0);
     }
 }

@@ -9,6 +9,9 @@ package io.quorate.replication.budget;
 public record FileSystemSpace(long freeBytes, long reserveBytes, long compactionBytes) {
     private static final long MAX_RESERVE_BYTES = 16L << 30;
 
+    /** Covers a flush of 256 MiB and, almost twice, a compaction of ten files of 64 MiB (journal/disk-budget.md). */
+    private static final long BOUNDED_COMPACTION_RESERVE_BYTES = 1536L << 20;
+
     /** The uses of space in the order in which they end, each with the free space, in reserves, at which it does. */
     public enum Threshold {
         RETENTION(2),
@@ -29,9 +32,17 @@ public record FileSystemSpace(long freeBytes, long reserveBytes, long compaction
         this(freeBytes, reserveBytes, 0);
     }
 
-    /** docs/disk-space.md has examples of the reserve. */
-    public static FileSystemSpace of(long freeBytes, long totalBytes, long minReserveBytes) {
-        long compactionBytes = Math.clamp(totalBytes / 16, minReserveBytes, 4 * minReserveBytes);
+    /**
+     * Derives the reserve; docs/disk-space.md has examples.
+     *
+     * @param level0CompactionBytes the input of the largest compaction of level 0, whose size no option bounds
+     */
+    public static FileSystemSpace of(
+            long freeBytes, long totalBytes, long minReserveBytes, long level0CompactionBytes) {
+        // A compaction may use three quarters of the reserve, and level 0 grows between two measurements.
+        long requiredBytes = Math.max(BOUNDED_COMPACTION_RESERVE_BYTES, level0CompactionBytes * 3 / 2);
+        long compactionBytes =
+                Math.clamp(Math.min(totalBytes / 16, requiredBytes), minReserveBytes, 4 * minReserveBytes);
         long reserveBytes = Math.clamp(totalBytes / 200, compactionBytes, MAX_RESERVE_BYTES);
         return new FileSystemSpace(freeBytes, Math.min(totalBytes / 3, reserveBytes));
     }
@@ -41,9 +52,13 @@ public record FileSystemSpace(long freeBytes, long reserveBytes, long compaction
         return reserveBytes / 4;
     }
 
-    /** Returns a negative number below {@code threshold}. A compaction may use a quarter of the reserve without stopping growth. */
+    /**
+     * Returns a negative number below {@code threshold}. A compaction may use a quarter of the reserve without stopping
+     * growth or deleting a build.
+     */
     public long getBytesAbove(Threshold threshold) {
-        long creditBytes = threshold == Threshold.GROWTH ? Math.min(compactionBytes, getMarginBytes()) : 0;
+        boolean hasCredit = threshold == Threshold.GROWTH || threshold == Threshold.BUILD_FILES;
+        long creditBytes = hasCredit ? Math.min(compactionBytes, getMarginBytes()) : 0;
         return freeBytes + creditBytes - (long) (threshold.reserveFactor * reserveBytes);
     }
 
