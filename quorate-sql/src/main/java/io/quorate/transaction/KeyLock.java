@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * The lock and the newest value of one primary key or one unique index key. The value of a primary key is its row,
  * and the value of an index key is the primary key of the row that has it.
  *
- * <p>The object stays in the {@link LockTable} while it is held or awaited, and until the last commit that held it is
+ * <p>The object stays in the {@link LockTable} while it is held, awaited or pinned, and until the last commit that held it is
  * applied. A key without an object therefore has its newest value in the store.
  */
 final class KeyLock {
@@ -65,6 +65,7 @@ final class KeyLock {
     private boolean exclusive;
     private boolean retired;
     private int waiterCount;
+    private int pinCount;
     private @Nullable Deque<Waiter> waiters;
 
     /** The signalled waiter for which the free lock is reserved. */
@@ -206,12 +207,23 @@ final class KeyLock {
         return retireIfUnused();
     }
 
+    /** Keeps this object, which the caller holds, in the lock table, so that any later write sets {@link #submittedValue}. */
+    synchronized void pin() {
+        pinCount++;
+    }
+
+    /** Returns whether this object is retired. */
+    synchronized boolean unpin() {
+        pinCount--;
+        return retireIfUnused();
+    }
+
     private List<Transaction> listOtherHolders(Transaction transaction) {
         return holders.stream().filter(holder -> !holder.equals(transaction)).toList();
     }
 
     private boolean retireIfUnused() {
-        retired |= holders.isEmpty() && waiterCount == 0 && pendingCommit == null;
+        retired |= holders.isEmpty() && waiterCount == 0 && pinCount == 0 && pendingCommit == null;
         return retired;
     }
 }

@@ -122,6 +122,10 @@ final class LockTable {
         removeIfRetired(lock.finishCommit(commit), lock);
     }
 
+    void unpinLock(KeyLock lock) {
+        removeIfRetired(lock.unpin(), lock);
+    }
+
     private @Nullable KeyLock tryAcquire(Request request) {
         while (true) {
             KeyLock created = new KeyLock(request.key());

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.quorate.language.runtime.ExecutionControl;
+import io.quorate.language.runtime.Suspension;
 import io.quorate.language.syntax.Statement.LockWait;
 import io.quorate.language.syntax.Statement.Locking;
 import io.quorate.schema.codec.KeyCodec;
@@ -12,6 +13,7 @@ import io.quorate.store.ReadView;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -124,7 +126,7 @@ public final class RowLocker {
                 return null;
             }
             if (lock.submittedValue == null) {
-                byte[] stored = knownValue != null ? knownValue : readStoredValue(indexNumber, lock.key);
+                byte[] stored = knownValue != null ? knownValue : readLockedValue(indexNumber, lock, lockPosition);
                 lock.submittedValue = stored;
                 transaction.addMemory(stored.length);
             }
@@ -232,13 +234,57 @@ public final class RowLocker {
         return new RowKeys(table, null).setKey(indexNumber, storedKey);
     }
 
+    /** No lock is held during an asynchronous read: the next attempt acquires it again, and finds the result. */
+    private byte[] readLockedValue(int indexNumber, KeyLock lock, int lockPosition) {
+        try {
+            StatementReads reads = transaction.findAsynchronousReads();
+            if (reads == null) {
+                return readStoredValue(indexNumber, lock.key);
+            }
+            StatementReads.Read read = reads.findLockedRead(lock);
+            if (read == null) {
+                if (isProvenAbsent(indexNumber, lock.key)) {
+                    return KeyLock.ABSENT;
+                }
+                read = reads.startLockedRead(keyLocks, lock, reader -> startRead(reader, indexNumber, lock.key));
+            }
+            List<Map.Entry<byte[], byte[]>> entries = reads.awaitEntries(read);
+            if (entries.isEmpty()) {
+                return KeyLock.ABSENT;
+            }
+            return indexNumber == TableLayout.PRIMARY
+                    ? entries.getFirst().getValue()
+                    : table.extractPrimaryKey(indexNumber, entries.getFirst().getKey());
+        } catch (Suspension e) {
+            transaction.getLocks().releaseLocksAfter(lockPosition);
+            throw e;
+        }
+    }
+
+    private CompletableFuture<@Nullable List<Map.Entry<byte[], byte[]>>> startRead(
+            StoreReader reader, int indexNumber, KeyLock.Key key) {
+        try (ReadView view = openLatestView()) {
+            return indexNumber == TableLayout.PRIMARY
+                    ? reader.startLookup(view, key.keyspaceId(), key.bytes())
+                    : reader.startScan(
+                            view,
+                            key.keyspaceId(),
+                            new ScanRange(key.bytes(), KeyCodec.getPrefixEnd(key.bytes()), false),
+                            1);
+        }
+    }
+
+    private boolean isProvenAbsent(int indexNumber, KeyLock.Key key) {
+        return indexNumber != TableLayout.PRIMARY && !getFilter(indexNumber).mayContain(key.bytes());
+    }
+
     /** The view must be newer than the lock, or it could miss a commit whose pending image has been removed. */
     private byte[] readStoredValue(int indexNumber, KeyLock.Key key) {
         try (ReadView view = openLatestView()) {
             if (indexNumber == TableLayout.PRIMARY) {
                 return requireNonNullElse(view.get(key.keyspaceId(), key.bytes()), KeyLock.ABSENT);
             }
-            if (!getFilter(indexNumber).mayContain(key.bytes())) {
+            if (isProvenAbsent(indexNumber, key)) {
                 return KeyLock.ABSENT;
             }
             try (Cursor cursor =

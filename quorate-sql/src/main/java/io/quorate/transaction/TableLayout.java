@@ -148,7 +148,14 @@ public final class TableLayout {
 
     /** Returns the row to which an entry of a secondary index in {@code view} refers. */
     public byte[] readIndexedRow(ReadView view, int indexNumber, byte[] storedKey) {
-        byte[] image = view.get(getIndex(PRIMARY).keyspaceId(), extractPrimaryKey(indexNumber, storedKey));
+        return requireIndexedRow(
+                view.get(getIndex(PRIMARY).keyspaceId(), extractPrimaryKey(indexNumber, storedKey)),
+                indexNumber,
+                storedKey);
+    }
+
+    /** Returns {@code image}, which was read for an entry of a secondary index, and throws if it is absent. */
+    public byte[] requireIndexedRow(byte @Nullable [] image, int indexNumber, byte[] storedKey) {
         if (image == null) {
             throw new StoreException("index %s of table %s has an entry without a row: key=%s"
                     .formatted(

@@ -110,6 +110,7 @@ public final class Transaction {
     private boolean hasEarlierSnapshot;
 
     private @Nullable SnapshotNames snapshotNames;
+    private @Nullable StatementReads statementReads;
 
     public Transaction(TransactionManager manager, LockOwner owner, boolean repeatableRead, boolean readOnly) {
         this.manager = manager;
@@ -123,6 +124,27 @@ public final class Transaction {
 
     public TransactionLocks getLocks() {
         return locks;
+    }
+
+    public void setStatementReads(@Nullable StatementReads reads) {
+        statementReads = reads;
+    }
+
+    public @Nullable StatementReads getStatementReads() {
+        return statementReads;
+    }
+
+    /** Returns null if the statement's next read may block, because it is on a worker or the store is in memory. */
+    public @Nullable StatementReads findAsynchronousReads() {
+        return statementReads != null && statementReads.isOnEventLoop() ? statementReads : null;
+    }
+
+    /** Precedes a read that has no asynchronous form, and moves the statement to a worker if it could wait for the disk. */
+    public void prepareBlockingRead() {
+        StatementReads reads = findAsynchronousReads();
+        if (reads != null) {
+            throw reads.leaveEventLoop();
+        }
     }
 
     public boolean isReadOnly() {
@@ -183,7 +205,8 @@ public final class Transaction {
     public ReadView openSnapshot() {
         checkNotRolledBack();
         if (snapshot == null) {
-            snapshot = manager.store.openReadView();
+            snapshot =
+                    statementReads == null ? manager.store.openReadView() : statementReads.openSnapshot(manager.store);
         }
         return snapshot;
     }
@@ -233,6 +256,10 @@ public final class Transaction {
         epoch = epoch == CommitService.NO_EPOCH ? writableEpoch : epoch;
         if (epoch != writableEpoch) {
             throw manager.commitService.createWriteRefusal();
+        }
+        if (statementReads != null) {
+            // A snapshot that the statement opens after its locks must not be older than they are.
+            statementReads.discardSnapshot();
         }
         EpochState state = manager.getEpochState(epoch);
         locks.setLockTable(state.locks());
@@ -480,7 +507,9 @@ public final class Transaction {
 
     public void closeSnapshot() {
         if (snapshot != null) {
-            snapshot.close();
+            if (statementReads == null || !statementReads.tryRetainSnapshot(snapshot)) {
+                snapshot.close();
+            }
             snapshot = null;
             snapshotNames = null;
         }

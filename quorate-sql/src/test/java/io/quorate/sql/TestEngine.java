@@ -25,7 +25,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -36,16 +35,16 @@ public final class TestEngine implements DdlService, AutoCloseable {
     private final Store store;
     private final TestLog log;
     private final SqlEngine engine;
-    private final List<ExecutorService> eventLoops = Stream.generate(Executors::newSingleThreadExecutor)
-            .limit(EVENT_LOOP_COUNT)
-            .toList();
+    private final SuspendingReader reader = new SuspendingReader();
+    private final List<ExecutorService> eventLoops =
+            Stream.generate(reader::createEventLoop).limit(EVENT_LOOP_COUNT).toList();
     private final Set<CommitTag> migrationTags = ConcurrentHashMap.newKeySet();
     private final List<TestSession> sessions = new ArrayList<>();
 
     public TestEngine(Path directory) {
         store = Store.open(directory, StoreOptions.forMemory(2L << 30));
         log = new TestLog(store);
-        engine = new SqlEngine(store, log, this);
+        engine = new SqlEngine(store, reader, log, this);
         CatalogChange creation = new CatalogChange.CreateDatabase(new DatabaseDefinition("test", Collation.DEFAULT));
         changeCatalog(1, new CatalogEntry(List.of(creation), List.of(), null)).join();
     }
@@ -56,6 +55,10 @@ public final class TestEngine implements DdlService, AutoCloseable {
 
     public SqlEngine getEngine() {
         return engine;
+    }
+
+    SuspendingReader getReader() {
+        return reader;
     }
 
     public void raiseGroupVersion() {

@@ -86,7 +86,7 @@ public final class TestSession {
         return Futures.joinFuture(callSession(target -> target.prepare(text)));
     }
 
-    /** Returns after the statement's first attempt on the event loop. */
+    /** Returns once the statement has left its event loop, or waits for anything but a read that is not held. */
     public CompletableFuture<Reply> startStatement(String statement) {
         byte[] text = statement.getBytes(UTF_8);
         return startCall(sink -> session.execute(text, 0, text.length, sink));
@@ -106,7 +106,10 @@ public final class TestSession {
 
     private CompletableFuture<Reply> startCall(Consumer<ResultSink> call) {
         CollectingSink sink = new CollectingSink();
-        updateSession(_ -> call.accept(sink));
+        updateSession(_ -> {
+            call.accept(sink);
+            SuspendingReader.completeReadsOfEventLoop();
+        });
         return sink.reply.orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS);
     }
 

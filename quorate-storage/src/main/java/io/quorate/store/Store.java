@@ -257,9 +257,17 @@ public final class Store implements AutoCloseable {
         return callDatabase(database -> database.getKeyspaces().openKeyspaces(names));
     }
 
-    /** Returns whether many of the recent point reads waited for the disk. */
+    /** Returns whether reads through the page cache would often wait for the disk. */
     public boolean isDiskBound() {
         return version.database.getDiskReadDetector().isDiskBound();
+    }
+
+    /** Reports that a lookup or a seek of {@code key} in {@code view} has missed the caches, which may start a probe. */
+    public void recordCacheMiss(ReadView view, long keyspaceId, byte[] key, boolean isSeek) {
+        DiskReadDetector detector = version.database.getDiskReadDetector();
+        if (detector.tryStartProbe(System.nanoTime())) {
+            Thread.startVirtualThread(new PageCacheProbe(view.duplicate(), detector, keyspaceId, key, isSeek));
+        }
     }
 
     /** Returns the size of the files of all tables and ready shadow tables. */

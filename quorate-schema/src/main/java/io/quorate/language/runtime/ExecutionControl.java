@@ -8,6 +8,7 @@ import io.quorate.base.WritePhase;
 import io.quorate.base.WriteTrace;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,7 @@ public final class ExecutionControl {
     private volatile boolean inTimedWait;
     private volatile boolean killed;
     private volatile @Nullable Thread worker;
+    private volatile @Nullable CompletableFuture<Boolean> readWait;
     private @Nullable WorkerSlots slots;
     private boolean defersSlot;
 
@@ -37,7 +39,11 @@ public final class ExecutionControl {
     private long work;
     private long nextCheckWork = MAX_INLINE_WORK;
     private long timeoutNanos = Long.MAX_VALUE;
-    private long workerStartNanos;
+
+    /** The start of the first wait for a read or of the first attempt on a worker. Earlier attempts are short. */
+    private long timerStartNanos;
+
+    private boolean isTimerStarted;
 
     public ExecutionControl() {
         this(_ -> {});
@@ -68,7 +74,14 @@ public final class ExecutionControl {
             slots = workerSlots;
         }
         worker = Thread.currentThread();
-        workerStartNanos = System.nanoTime();
+        startTimer();
+    }
+
+    private void startTimer() {
+        if (!isTimerStarted) {
+            isTimerStarted = true;
+            timerStartNanos = System.nanoTime();
+        }
     }
 
     /** Releases the worker's slot, if it has one, before the statement leaves its thread. */
@@ -95,6 +108,11 @@ public final class ExecutionControl {
     public void cancel() {
         cancelled = true;
         LockSupport.unpark(worker);
+        CompletableFuture<Boolean> wait = readWait;
+        if (wait != null) {
+            // The caller may be the statement's own event loop, which must not resume it within this call.
+            var _ = wait.completeAsync(() -> false);
+        }
     }
 
     /** Cancels the statement for a KILL statement. Thread-safe. */
@@ -120,11 +138,34 @@ public final class ExecutionControl {
         }
     }
 
-    /** Moves to a worker without taking a slot, so that many short statements can wait for the disk at once. */
-    public void leaveEventLoop() {
-        if (worker == null) {
-            defersSlot = true;
-            throw Suspension.moveToWorker();
+    /** Returns the exception that moves the statement to a worker without a slot, so that many can wait for the disk at once. */
+    public Suspension suspendForBlockingRead() {
+        defersSlot = true;
+        return Suspension.moveToWorker();
+    }
+
+    /** Returns the exception that suspends the statement until {@code read} completes, it is cancelled or it times out. */
+    public Suspension suspendForRead(CompletableFuture<?> read) {
+        CompletableFuture<Boolean> wait = read.handle((_, _) -> true);
+        readWait = wait;
+        if (cancelled) {
+            wait.complete(false);
+        }
+        if (timeoutNanos != Long.MAX_VALUE) {
+            startTimer();
+            var _ = wait.completeOnTimeout(
+                    false, timeoutNanos - (System.nanoTime() - timerStartNanos), TimeUnit.NANOSECONDS);
+        }
+        return Suspension.waitFor(wait);
+    }
+
+    /** Follows {@link #suspendForRead}, and throws unless the read has completed. Other statements have run meanwhile. */
+    public void resumeAfterRead() {
+        readWait = null;
+        work = 0;
+        checkCancellation();
+        if (isTimerStarted) {
+            checkInterruption();
         }
     }
 
@@ -196,7 +237,7 @@ public final class ExecutionControl {
                 if (now - startNanos >= maxWaitNanos) {
                     return;
                 }
-                long parkNanos = Math.min(maxWaitNanos - (now - startNanos), timeoutNanos - (now - workerStartNanos));
+                long parkNanos = Math.min(maxWaitNanos - (now - startNanos), timeoutNanos - (now - timerStartNanos));
                 LockSupport.parkNanos(Math.min(parkNanos, intervalNanos));
                 pollAction.run();
             }
@@ -241,7 +282,7 @@ public final class ExecutionControl {
 
     private void checkInterruption() {
         checkCancellation();
-        if (System.nanoTime() - workerStartNanos >= timeoutNanos) {
+        if (System.nanoTime() - timerStartNanos >= timeoutNanos) {
             throw new SqlException(
                     ErrorCode.QUERY_TIMEOUT,
                     "Query execution was interrupted, maximum statement execution time exceeded");

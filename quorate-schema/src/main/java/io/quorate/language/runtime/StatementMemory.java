@@ -57,6 +57,10 @@ public final class StatementMemory {
         statementBytes += bytes;
     }
 
+    public void removeStatementBytes(long bytes) {
+        statementBytes -= bytes;
+    }
+
     /** Adds memory that is held until {@link #endAttempt}. */
     public void addAttemptBytes(long bytes) {
         reserveWorkingBytes(bytes);

@@ -41,7 +41,7 @@ class WorkerSlotsTest {
     @Test
     void runsDiskBoundStatementWithoutSlotUntilItProvesLong() {
         ExecutionControl diskBound = new ExecutionControl();
-        assertThatThrownBy(diskBound::leaveEventLoop).isInstanceOf(Suspension.class);
+        assertThat(diskBound.suspendForBlockingRead().getCondition()).isNull();
         assertThat(diskBound.needsAdmission()).isFalse();
 
         diskBound.attachWorker(slots);

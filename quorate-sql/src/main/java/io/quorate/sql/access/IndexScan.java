@@ -7,8 +7,10 @@ import io.quorate.language.runtime.SqlLimits;
 import io.quorate.store.Cursor;
 import io.quorate.store.ReadView;
 import io.quorate.transaction.RowLocker;
+import io.quorate.transaction.StatementReads;
 import io.quorate.transaction.TableLayout;
 import io.quorate.transaction.TableWrites;
+import io.quorate.transaction.Transaction;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Iterator;
@@ -32,26 +34,45 @@ public final class IndexScan {
     private final TableLayout table;
     private final ReadView view;
     private final @Nullable TableWrites writes;
+    private final long expectedRowCount;
     private final EvaluationContext context;
     private final Visitor visitor;
+
+    /** Null if the reads may block. */
+    private final @Nullable RangeFetcher fetcher;
+
     private Iterator<Map.Entry<byte[], byte[]>> uncommittedRows = Collections.emptyIterator();
     private Map.@Nullable Entry<byte[], byte[]> nextUncommittedRow;
 
     private IndexScan(
-            AccessPath path, ReadView view, @Nullable TableWrites writes, EvaluationContext context, Visitor visitor) {
+            AccessPath path,
+            ReadView view,
+            @Nullable TableWrites writes,
+            @Nullable StatementReads reads,
+            long rowLimit,
+            EvaluationContext context,
+            Visitor visitor) {
         this.path = path;
         this.table = path.getTable();
         this.view = view;
         this.writes = writes;
+        this.expectedRowCount = path.isOrdered() ? rowLimit : Long.MAX_VALUE;
         this.context = context;
         this.visitor = visitor;
+        fetcher = reads == null ? null : new RangeFetcher(path, view, reads);
     }
 
-    /** Returns false if the visitor stopped the scan. Calls the suppliers, in order, only if a row can match. */
+    /**
+     * Returns false if the visitor stopped the scan. Calls the suppliers, in order, only if a row can match.
+     *
+     * @param rowLimit the number of rows in the requested order that the visitor probably takes, and that are read ahead
+     */
     public static boolean scanRows(
             AccessPath path,
             Supplier<ReadView> viewSupplier,
             Supplier<@Nullable TableWrites> writesSupplier,
+            Supplier<Transaction> transactionSupplier,
+            long rowLimit,
             EvaluationContext context,
             Visitor visitor) {
         List<KeyRange> ranges = path.buildRanges(context);
@@ -59,10 +80,28 @@ public final class IndexScan {
             return true;
         }
         ReadView view = viewSupplier.get();
-        IndexScan scan =
-                new IndexScan(path.selectCandidate(view, context), view, writesSupplier.get(), context, visitor);
-        for (KeyRange range : scan.path.equals(path) ? ranges : scan.path.buildRanges(context)) {
-            if (!scan.scanRange(range)) {
+        Transaction transaction = transactionSupplier.get();
+        if (path.hasCandidates()) {
+            transaction.prepareBlockingRead();
+        }
+        AccessPath selected = path.selectCandidate(view, context);
+        return new IndexScan(
+                        selected,
+                        view,
+                        writesSupplier.get(),
+                        transaction.findAsynchronousReads(),
+                        rowLimit,
+                        context,
+                        visitor)
+                .scanRanges(selected.equals(path) ? ranges : selected.buildRanges(context));
+    }
+
+    private boolean scanRanges(List<KeyRange> ranges) {
+        if (fetcher != null && ranges.size() > 1) {
+            fetcher.fetchUniqueKeys(ranges, expectedRowCount);
+        }
+        for (KeyRange range : ranges) {
+            if (!scanRange(range)) {
                 return false;
             }
         }
@@ -87,10 +126,15 @@ public final class IndexScan {
     }
 
     private boolean scanStoredEntries(KeyRange range) {
+        if (fetcher != null) {
+            return fetcher.visitEntries(
+                    range, expectedRowCount, entry -> visitStoredEntry(entry::getKey, entry::getValue));
+        }
         try (Cursor cursor = path.openCursor(view, range)) {
+            Supplier<byte[]> keyReader = cursor::getKey;
+            Supplier<byte @Nullable []> valueReader = cursor::getValue;
             while (cursor.next()) {
-                context.recordWork(1);
-                if (!visitStoredEntry(cursor)) {
+                if (!visitStoredEntry(keyReader, valueReader)) {
                     return false;
                 }
                 if (range.unique()) {
@@ -101,10 +145,11 @@ public final class IndexScan {
         return true;
     }
 
-    private boolean visitStoredEntry(Cursor cursor) {
+    private boolean visitStoredEntry(Supplier<byte[]> keyReader, Supplier<byte @Nullable []> valueReader) {
+        context.recordWork(1);
         int indexNumber = path.getIndexNumber();
         if (writes != null) {
-            byte[] key = cursor.getKey();
+            byte[] key = keyReader.get();
             if (!visitUncommittedRowsBefore(key)) {
                 return false;
             }
@@ -113,8 +158,8 @@ public final class IndexScan {
             }
         }
         return indexNumber == TableLayout.PRIMARY
-                ? visitImage(requireNonNull(readImage(cursor::getValue, context)))
-                : visitSecondaryKey(cursor.getKey());
+                ? visitImage(requireNonNull(readImage(valueReader, context)))
+                : visitSecondaryKey(keyReader.get());
     }
 
     private boolean visitSecondaryKey(byte[] key) {
@@ -123,12 +168,17 @@ public final class IndexScan {
             return !path.getFilter().isTrue(values, context) || visitor.visitRow(values, key);
         }
         context.recordWork(RowLocker.LOOKUP_WORK);
+        int indexNumber = path.getIndexNumber();
         return visitImage(
-                requireNonNull(readImage(() -> table.readIndexedRow(view, path.getIndexNumber(), key), context)));
+                table.requireIndexedRow(readRow(table.extractPrimaryKey(indexNumber, key)), indexNumber, key));
     }
 
     private byte @Nullable [] readRow(byte[] primaryKey) {
-        return readImage(() -> view.get(table.getIndex(TableLayout.PRIMARY).keyspaceId(), primaryKey), context);
+        return readImage(
+                () -> fetcher != null
+                        ? fetcher.readRow(primaryKey)
+                        : view.get(table.getIndex(TableLayout.PRIMARY).keyspaceId(), primaryKey),
+                context);
     }
 
     /** The size of a row is unknown until it is read, so a statement that must wait for its memory reads it twice. */

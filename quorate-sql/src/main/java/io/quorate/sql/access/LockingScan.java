@@ -41,6 +41,7 @@ public final class LockingScan {
     }
 
     private static AccessPath selectCandidate(AccessPath path, TableWrites writes, EvaluationContext context) {
+        writes.getLocker().getTransaction().prepareBlockingRead();
         try (ReadView view = writes.openLatestView()) {
             return path.selectCandidate(view, context);
         }
@@ -54,6 +55,9 @@ public final class LockingScan {
         missedWrite = false;
         if (isKeyLookup()) {
             return visitKeys(visitor);
+        }
+        if (!ranges.isEmpty()) {
+            transaction.prepareBlockingRead();
         }
         LockingCursor.Request request = new LockingCursor.Request(
                 path.getIndexNumber(),

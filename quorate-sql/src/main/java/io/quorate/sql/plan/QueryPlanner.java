@@ -249,7 +249,7 @@ public final class QueryPlanner {
 
     /** Returns the rows of {@code path}, of which the query uses those within {@code rowLimit}. */
     private RowSource createRead(TableUse use, AccessPath path, Limit rowLimit) {
-        RowSource snapshotRead = createScan(use, path);
+        RowSource snapshotRead = createScan(use, path, rowLimit);
         if (use.getMode() == TableReference.Mode.SNAPSHOT) {
             return snapshotRead;
         }
@@ -264,11 +264,13 @@ public final class QueryPlanner {
                 : snapshotRead.produceRows(context, consumer);
     }
 
-    private static RowSource createScan(TableUse use, AccessPath path) {
+    private static RowSource createScan(TableUse use, AccessPath path, Limit rowLimit) {
         return (context, consumer) -> IndexScan.scanRows(
                 path,
                 () -> context.awaitSnapshot(use),
                 () -> context.findWrites(use),
+                context::getTransaction,
+                rowLimit.getEnd(context),
                 context,
                 (values, _) -> consumer.test(values));
     }

@@ -26,26 +26,12 @@ record DataStatementExecutor(StatementRunner runner, Execution execution) {
         StatementAdmission admission = execution.admission;
         if (!admission.takesLocks()) {
             admission.admitQuery();
-            if (admission.namesTable()) {
-                leaveEventLoopIfDiskBound();
-            }
             StatementPlan plan = execution.getPlan(statement);
             admission.admitTables(plan.tables());
             runQuery((Statement.Select) statement, (QueryPlan) plan.root());
             return Outcome.RESULT_SET;
         }
-        long epoch = admission.admitLocks();
-        leaveEventLoopIfDiskBound();
-        return executeWithLocks(statement, epoch);
-    }
-
-    /**
-     * An event loop would wait for one disk read at a time, and delay all its connections (journal/large-tables.md).
-     */
-    private void leaveEventLoopIfDiskBound() {
-        if (execution.session.services.store.isDiskBound()) {
-            execution.control.leaveEventLoop();
-        }
+        return executeWithLocks(statement, admission.admitLocks());
     }
 
     private void runQuery(Statement.Select select, QueryPlan plan) {

@@ -15,6 +15,7 @@ import io.quorate.sql.metadata.MetadataService;
 import io.quorate.store.Store;
 import io.quorate.transaction.AbortedWriter;
 import io.quorate.transaction.RowNumbering;
+import io.quorate.transaction.StoreReader;
 import io.quorate.transaction.TransactionManager;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -32,6 +33,7 @@ public final class EngineServices {
     private static final double HIGH_MEMORY_POOL_USAGE = 0.1;
 
     final Store store;
+    final StoreReader storeReader;
     final CommitService commitService;
     final DdlExecutor ddl;
     final MetadataService metadata;
@@ -52,7 +54,8 @@ public final class EngineServices {
     private final TransactionDrain drain = new TransactionDrain(sessions.values());
     private final TransactionManager transactions;
 
-    public EngineServices(Store store, CommitService commitService, DdlService ddlService) {
+    public EngineServices(Store store, StoreReader storeReader, CommitService commitService, DdlService ddlService) {
+        this.storeReader = storeReader;
         this.store = store;
         this.commitService = commitService;
         namedLocks = new NamedLocks(new LockGrantLog(store, commitService), workers);

@@ -14,6 +14,7 @@ import io.quorate.schema.value.Text;
 import io.quorate.store.payload.SessionResult;
 import io.quorate.transaction.LockOwner;
 import io.quorate.transaction.LockRequester;
+import io.quorate.transaction.StatementReads;
 import io.quorate.transaction.Transaction;
 import io.quorate.transaction.TransactionManager;
 import java.util.ArrayList;
@@ -51,6 +52,7 @@ final class SessionTransactions {
     private final List<Savepoint> savepoints = new ArrayList<>();
     private final MemoryAccount savepointMemory;
     private @Nullable Transaction transaction;
+    private @Nullable StatementReads statementReads;
 
     /** Whether the transaction continues after the current statement. After only SAVEPOINT, {@link #transaction} is null. */
     private boolean multiStatement;
@@ -79,6 +81,18 @@ final class SessionTransactions {
                 "The transaction has too many savepoints; release unused ones");
         this.state = state;
         eventLoop = options.eventLoop();
+    }
+
+    /** Sets the reads of the running statement in every transaction that {@link #getOrBeginTransaction} can return. */
+    void setStatementReads(@Nullable StatementReads reads) {
+        statementReads = reads;
+        if (transaction != null) {
+            transaction.setStatementReads(reads);
+        }
+        Transaction lockSnapshot = locks.getSnapshot();
+        if (lockSnapshot != null) {
+            lockSnapshot.setStatementReads(reads);
+        }
     }
 
     boolean isMultiStatement() {
@@ -163,6 +177,7 @@ final class SessionTransactions {
                 lockOwner,
                 requireNonNullElse(nextRepeatableRead, state.getSettings().isRepeatableRead()),
                 readOnly != null ? readOnly : isNextReadOnly());
+        transaction.setStatementReads(statementReads);
         multiStatement = continuesAfterStatement;
         hasUsedTable = false;
         return transaction;

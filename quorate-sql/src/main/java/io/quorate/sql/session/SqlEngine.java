@@ -7,8 +7,10 @@ import io.quorate.schema.TableDefinition;
 import io.quorate.sql.api.DdlService;
 import io.quorate.sql.api.Session;
 import io.quorate.store.Store;
+import io.quorate.transaction.DirectStoreReader;
 import io.quorate.transaction.FairMutex;
 import io.quorate.transaction.RowNumbering;
+import io.quorate.transaction.StoreReader;
 import io.quorate.transaction.TableHold;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -24,7 +26,11 @@ public final class SqlEngine implements AutoCloseable {
     private final DdlService ddlService;
 
     public SqlEngine(Store store, CommitService commitService, DdlService ddlService) {
-        services = new EngineServices(store, commitService, ddlService);
+        this(store, new DirectStoreReader(store, () -> null), commitService, ddlService);
+    }
+
+    public SqlEngine(Store store, StoreReader storeReader, CommitService commitService, DdlService ddlService) {
+        services = new EngineServices(store, storeReader, commitService, ddlService);
         this.ddlService = ddlService;
     }
 

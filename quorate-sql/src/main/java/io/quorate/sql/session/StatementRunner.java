@@ -17,6 +17,8 @@ import io.quorate.sql.api.ResultSink;
 import io.quorate.sql.api.UpdateResult;
 import io.quorate.store.payload.StoreException;
 import io.quorate.transaction.DeadlockException;
+import io.quorate.transaction.StatementReads;
+import io.quorate.transaction.StoreReader;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Function;
@@ -46,6 +48,9 @@ final class StatementRunner {
     private final @Nullable CommitTag commitTag;
     private final ResultSink sink;
 
+    /** Null while the store is in memory. */
+    private final @Nullable StatementReads reads;
+
     private final Thread eventLoopThread = Thread.currentThread();
     private @Nullable Execution execution;
     private @Nullable CompletableFuture<@Nullable Void> readConfirmation;
@@ -67,6 +72,9 @@ final class StatementRunner {
         memory = new StatementMemory(
                 session.services.admission, control, session::holdsLocks, sink::reportHighMemoryUsage);
         results = new ResultBuffer(sink, control, memory, session.options.closeConnection());
+        StoreReader storeReader = session.services.storeReader;
+        reads = storeReader.isDiskBound() ? new StatementReads(storeReader, control, memory) : null;
+        session.transactions.setStatementReads(reads);
     }
 
     void kill() {
@@ -105,13 +113,23 @@ final class StatementRunner {
                 }
                 if (!condition.isDone()) {
                     control.releaseSlot();
-                    boolean isUnconfirmed = readConfirmation != null && !readConfirmation.isDone();
-                    control.getTrace().enterPhase(isUnconfirmed ? WritePhase.REPLICATION : WritePhase.LOCK);
+                    if (reads != null && !reads.isSuspended()) {
+                        // Another session may lock the table during this wait, and insert rows with explicit ids.
+                        reads.getRetainedIds().cancelUnusedReservations();
+                    }
+                    control.getTrace().enterPhase(classifyWait());
                     runOnEventLoop(condition, control.isOnWorker() ? this::moveToWorker : this::resumeAttempts);
                     return;
                 }
             }
         }
+    }
+
+    private WritePhase classifyWait() {
+        if (reads != null && reads.isSuspended()) {
+            return WritePhase.DISK_READ;
+        }
+        return readConfirmation != null && !readConfirmation.isDone() ? WritePhase.REPLICATION : WritePhase.LOCK;
     }
 
     private void resumeAttempts() {
@@ -147,6 +165,9 @@ final class StatementRunner {
     private @Nullable Outcome runAttempt() {
         Outcome outcome;
         try {
+            if (reads != null) {
+                reads.beginAttempt();
+            }
             // A ROLLBACK cannot be refused. Before the first attempt, the kind of the statement is unknown.
             if ((wasSuspended || retryCount > 0) && findRole() != TransactionRole.ROLLS_BACK) {
                 control.checkCancellation();
@@ -237,6 +258,9 @@ final class StatementRunner {
             session.lostTransaction.abortNestedBlock(execution.getStatement(), findRole());
         }
         session.transactions.endAttempt(error, lastAttempt);
+        if (reads != null) {
+            reads.endAttempt();
+        }
     }
 
     private void moveToWorker() {
@@ -293,6 +317,10 @@ final class StatementRunner {
             recordResult(outcome.update(), error);
         } else if (!readsDiagnostics(requireNonNull(execution).getStatement())) {
             session.setDiagnostics(new Diagnostics());
+        }
+        if (reads != null) {
+            reads.getRetainedIds().cancelUnusedReservations();
+            session.transactions.setStatementReads(null);
         }
         memory.releaseAll();
         session.finishStatement();

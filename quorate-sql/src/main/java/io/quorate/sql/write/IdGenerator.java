@@ -4,12 +4,15 @@ import io.quorate.base.ErrorCode;
 import io.quorate.base.SqlException;
 import io.quorate.transaction.AutoIncrementCounter;
 import io.quorate.transaction.AutoIncrementSequence;
+import io.quorate.transaction.RetainedIds;
+import io.quorate.transaction.StatementReads;
 import io.quorate.transaction.TableLayout;
 import io.quorate.transaction.TableWrites;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Generates the AUTO_INCREMENT values of one INSERT, as unsigned numbers. */
 final class IdGenerator {
@@ -19,6 +22,7 @@ final class IdGenerator {
     private final AutoIncrementSequence sequence;
     private final boolean hasQuery;
     private final int rowCount;
+    private final @Nullable RetainedIds retainedIds;
     private final List<AutoIncrementCounter.Reservation> reservations = new ArrayList<>(0);
     /** The values from {@link #nextId} to {@link #endId} that ON DUPLICATE KEY UPDATE has assigned. */
     private final Set<Long> assignedIds = new HashSet<>();
@@ -35,6 +39,10 @@ final class IdGenerator {
         this.sequence = sequence;
         this.hasQuery = hasQuery;
         this.rowCount = rowCount;
+        // The rows of a query, and with them the explicit ids, can differ in the next attempt.
+        StatementReads reads =
+                hasQuery ? null : writes.getLocker().getTransaction().getStatementReads();
+        retainedIds = reads == null ? null : reads.getRetainedIds();
     }
 
     /** Like MySQL, reserves consecutive values for all rows of VALUES, and 1, 2, 4 and so on for those of a query. */
@@ -54,7 +62,10 @@ final class IdGenerator {
                         ? rowCount
                         : (int) Math.min(Math.pow(2, reservations.size()), MAX_QUERY_RESERVATION_SIZE);
             }
-            reservations.add(counter.reserveValues(remainingAttemptCount, sequence));
+            reservations.add(
+                    retainedIds == null
+                            ? counter.reserveValues(remainingAttemptCount, sequence)
+                            : retainedIds.reserveValues(writes, remainingAttemptCount, sequence, nextId));
             nextId = reservations.getLast().firstValue();
             endId = sequence.skipValues(nextId, remainingAttemptCount);
             if (!counter.isUsable(nextId)) {
@@ -106,7 +117,11 @@ final class IdGenerator {
     }
 
     /** Lets the next attempt of the statement generate the same values, so that a wait leaves no gap. */
-    void cancelReservations() {
+    void abandonAttempt() {
+        if (retainedIds != null) {
+            retainedIds.retainReservations(reservations.size());
+            return;
+        }
         reservations
                 .reversed()
                 .forEach(reservation -> writes.getAutoIncrementCounter().cancelReservation(reservation));

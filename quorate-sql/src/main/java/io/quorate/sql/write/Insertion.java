@@ -63,7 +63,7 @@ final class Insertion {
         try {
             writeRows(valueRows);
         } catch (Suspension e) {
-            ids.cancelReservations();
+            ids.abandonAttempt();
             throw e;
         }
         return createResult();
