@@ -12,7 +12,7 @@ public interface BlockReader {
     /** Longer reads fail. */
     int MAX_READ_BYTES = 1 << 20;
 
-    /** Exactly one method is called for each read, within a bounded time. It may start more reads, and must not throw. */
+    /** Exactly one method is called for each read, on an event loop within a bounded time. It may start more reads, and must not throw. */
     interface Callback {
         /** {@code bytes} is exactly the requested range, outside the heap, and is valid only during this call. */
         void handleBytes(MemorySegment bytes);

@@ -1,5 +1,6 @@
 package io.quorate.platform;
 
+import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
@@ -26,6 +27,7 @@ enum SystemCall {
     static final int EAGAIN = 11;
     static final int EINVAL = 22;
     static final int ENOSYS = 38;
+    static final int EOPNOTSUPP = 95;
 
     static final boolean IS_AARCH64 = "aarch64".equals(System.getProperty("os.arch"));
     private static final boolean IS_SUPPORTED = "Linux".equals(System.getProperty("os.name"))
@@ -34,13 +36,25 @@ enum SystemCall {
     private static final class Downcall {
         private static final MethodHandle HANDLE = Linker.nativeLinker()
                 .downcallHandle(
-                        Linker.nativeLinker().defaultLookup().findOrThrow("syscall"),
+                        findSyscallFunction(),
                         FunctionDescriptor.of(
                                 JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
                         Linker.Option.firstVariadicArg(1),
                         Linker.Option.captureCallState("errno"));
         private static final ThreadLocal<MemorySegment> ERRNO =
                 ThreadLocal.withInitial(() -> Arena.ofAuto().allocate(Linker.Option.captureStateLayout()));
+
+        /** Unlike the JDK's lookup, {@code dlsym} heeds {@code LD_PRELOAD}, through which tests inject disk faults. */
+        private static MemorySegment findSyscallFunction() {
+            Linker linker = Linker.nativeLinker();
+            MethodHandle dlsym = linker.downcallHandle(
+                    linker.defaultLookup().findOrThrow("dlsym"), FunctionDescriptor.of(ADDRESS, ADDRESS, ADDRESS));
+            try (Arena arena = Arena.ofConfined()) {
+                return (MemorySegment) dlsym.invokeExact(MemorySegment.NULL, arena.allocateFrom("syscall"));
+            } catch (Throwable e) {
+                throw new IllegalStateException("cannot call dlsym", e);
+            }
+        }
     }
 
     private final long amd64Number;

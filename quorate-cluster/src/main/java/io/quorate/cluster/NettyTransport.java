@@ -6,12 +6,16 @@ import io.netty.channel.ChannelConfig;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoEvent;
 import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.IoRegistration;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollIoHandle;
 import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollIoOps;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
@@ -19,8 +23,11 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.unix.FileDescriptor;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.quorate.base.OperationException;
+import io.quorate.platform.EventDescriptor;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.function.UnaryOperator;
 import jdk.net.ExtendedSocketOptions;
@@ -42,6 +49,45 @@ public final class NettyTransport {
                 threadCount,
                 new DefaultThreadFactory(threadName, true),
                 executor -> decorator.apply(factory.newHandler(executor)));
+    }
+
+    public static boolean canWatchDescriptors() {
+        return Epoll.isAvailable();
+    }
+
+    /**
+     * Makes the event loop of {@code handler}, which must be the caller, run {@code listener} after signals of {@code
+     * descriptor}. Unless this method throws, the loop closes {@code descriptor} when it shuts down.
+     */
+    public static void watchDescriptor(IoHandler handler, EventDescriptor descriptor, Runnable listener)
+            throws IOException {
+        FileDescriptor file = new FileDescriptor(descriptor.getNumber());
+        EpollIoHandle handle = new EpollIoHandle() {
+            @Override
+            public FileDescriptor fd() {
+                return file;
+            }
+
+            @Override
+            public void handle(IoRegistration registration, IoEvent event) {
+                listener.run();
+            }
+
+            @Override
+            public void close() throws IOException {
+                file.close();
+            }
+        };
+        IoRegistration registration = null;
+        try {
+            registration = handler.register(handle);
+            registration.submit(EpollIoOps.EPOLLIN.with(EpollIoOps.EPOLLET));
+        } catch (Exception e) {
+            if (registration != null) {
+                registration.cancel();
+            }
+            throw new IOException("cannot add an eventfd to the event loop: " + e.getMessage(), e);
+        }
     }
 
     public static Class<? extends SocketChannel> getSocketChannelClass() {

@@ -6,6 +6,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.quorate.base.WriteTrace;
 import io.quorate.commit.CommitService;
 import io.quorate.mysql.server.ListenerLimits;
+import io.quorate.node.metrics.BlockReadMetrics;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 
@@ -38,6 +39,7 @@ final class ListenerStatistics {
                 .help("Open connections of clients and routers")
                 .callback(gauge -> gauge.call(limits.getConnectionCount()))
                 .register(registry);
+        BlockReadMetrics.registerMetrics(registry);
     }
 
     void countCommand() {

@@ -4,11 +4,14 @@ import io.netty.channel.IoHandle;
 import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerContext;
 import io.netty.channel.IoRegistration;
+import io.quorate.platform.EventLoopReaders;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Reports the utilization of an event loop: all time in which it does not wait for events, so disk reads and preemption
- * count too. Confined to that loop, except for {@link #wakeup}.
+ * Submits the disk reads of an event loop, and reports its utilization: all time in which it does not wait for events, so
+ * blocking reads and preemption count too. Confined to that loop, except for {@link #wakeup}.
  */
 final class MeteredIoHandler implements IoHandler {
     private static final long SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
@@ -48,10 +51,14 @@ final class MeteredIoHandler implements IoHandler {
 
     private final IoHandler handler;
     private final ActiveLoopCount activeLoops;
+    private final Function<IoHandler, EventLoopBlockReader> readerFactory;
+    private @Nullable EventLoopBlockReader blockReader;
     private long sampleStartNanos;
     private long idleNanos;
 
-    MeteredIoHandler(IoHandler handler, ActiveLoopCount activeLoops) {
+    MeteredIoHandler(
+            IoHandler handler, ActiveLoopCount activeLoops, Function<IoHandler, EventLoopBlockReader> readerFactory) {
+        this.readerFactory = readerFactory;
         this.handler = handler;
         this.activeLoops = activeLoops;
     }
@@ -59,11 +66,16 @@ final class MeteredIoHandler implements IoHandler {
     @Override
     public void initialize() {
         handler.initialize();
+        blockReader = readerFactory.apply(handler);
+        EventLoopReaders.bindToCurrentThread(blockReader::findUsableReader);
         sampleStartNanos = System.nanoTime();
     }
 
     @Override
     public int run(IoHandlerContext context) {
+        if (blockReader != null) {
+            blockReader.submitReads();
+        }
         long startNanos = System.nanoTime();
         long sampleNanos = startNanos - sampleStartNanos;
         if (sampleNanos >= SAMPLE_NANOS) {
@@ -79,10 +91,18 @@ final class MeteredIoHandler implements IoHandler {
     @Override
     public void prepareToDestroy() {
         handler.prepareToDestroy();
+        closeBlockReader();
+    }
+
+    private void closeBlockReader() {
+        if (blockReader != null) {
+            blockReader.closeReader();
+        }
     }
 
     @Override
     public void destroy() {
+        closeBlockReader();
         handler.destroy();
     }
 

@@ -10,16 +10,32 @@ import java.util.function.Supplier;
 
 /** The event loops that run statements. Direct sessions use only as many of them as the load needs. Thread-safe. */
 final class SqlEventLoops {
+    /** The disk reads that one loop may have in flight. */
+    private static final int READ_SLOT_COUNT = 128;
+
     private final ActiveLoopCount activeLoops;
     private final EventLoopGroup group;
     private final List<EventLoop> loops = new ArrayList<>();
     private final AtomicInteger sessionCounter = new AtomicInteger();
 
     SqlEventLoops(int maxCount) {
+        this(maxCount, READ_SLOT_COUNT);
+    }
+
+    SqlEventLoops(int maxCount, int readSlotCount) {
         activeLoops = new ActiveLoopCount(maxCount, System.nanoTime());
         group = NettyTransport.createEventLoopGroup(
-                "sql", maxCount, handler -> new MeteredIoHandler(handler, activeLoops));
+                "sql",
+                maxCount,
+                handler -> new MeteredIoHandler(
+                        handler,
+                        activeLoops,
+                        ioHandler -> new EventLoopBlockReader(getCurrentLoop(), ioHandler, readSlotCount)));
         group.forEach(loop -> loops.add((EventLoop) loop));
+    }
+
+    private EventLoop getCurrentLoop() {
+        return loops.stream().filter(EventLoop::inEventLoop).findFirst().orElseThrow();
     }
 
     EventLoopGroup getGroup() {
