@@ -15,6 +15,9 @@ public record NodeMemory(long budgetBytes) {
     /** Compiled code, class data, thread stacks, the collector's tables and network buffers. */
     private static final long JVM_OVERHEAD_BYTES = 320L << 20;
 
+    private static final long MIN_WORKER_BYTES = 128L << 20;
+    private static final long MAX_WORKER_BYTES = 512L << 20;
+
     private static final int ALLOCATOR_SLACK_PERCENT = 20;
 
     /** Throws an {@code IllegalArgumentException} that names the value and the expected one. */
@@ -51,6 +54,11 @@ public record NodeMemory(long budgetBytes) {
 
     public long getHeapBytes() {
         return Math.min(budgetBytes / 2, MAX_HEAP_BYTES);
+    }
+
+    /** Returns the part for the worker process, which exists only during the build of a large table. */
+    public long getWorkerBytes() {
+        return Math.clamp(budgetBytes / 12, MIN_WORKER_BYTES, MAX_WORKER_BYTES);
     }
 
     /** Returns the part that the C library's allocator may hold without using it. */

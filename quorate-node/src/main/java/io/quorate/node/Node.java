@@ -19,6 +19,7 @@ import io.quorate.importer.ImportService;
 import io.quorate.migration.DiskSpace;
 import io.quorate.migration.LocalBuilds;
 import io.quorate.migration.pacing.Pacer;
+import io.quorate.migration.worker.BuildWorker;
 import io.quorate.node.account.AccountEndpoints;
 import io.quorate.node.account.AccountRegistry;
 import io.quorate.node.admin.AdminService;
@@ -33,6 +34,7 @@ import io.quorate.node.disk.WriteSizeEstimator;
 import io.quorate.node.event.EventReplicator;
 import io.quorate.node.identity.IdentityMonitor;
 import io.quorate.node.metrics.TrafficMonitor;
+import io.quorate.node.migration.BuildWorkers;
 import io.quorate.node.migration.MigrationService;
 import io.quorate.node.peer.PeerNetwork;
 import io.quorate.node.replica.ApplyLoop;
@@ -51,6 +53,8 @@ import io.quorate.node.storage.StorageOwner;
 import io.quorate.node.version.GroupUpgrader;
 import io.quorate.node.warmup.WarmUpTask;
 import io.quorate.platform.BackgroundScheduler;
+import io.quorate.platform.IdleProcess;
+import io.quorate.platform.IoBudget;
 import io.quorate.platform.ResidentMemory;
 import io.quorate.replication.MalformedDataException;
 import io.quorate.replication.OperationResult;
@@ -69,6 +73,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -271,10 +276,24 @@ public final class Node implements AutoCloseable {
                         store,
                         applyLoop,
                         pacer,
+                        createBuildWorker(),
                         directory.getMigrationDirectory(),
                         diskSpace,
                         options.getProcessorCount()),
                 engine));
+    }
+
+    private @Nullable BuildWorker createBuildWorker() {
+        if (options.memoryProfile() == MemoryProfile.SMALL || !IdleProcess.isSupported()) {
+            return null;
+        }
+        BuildWorker worker = resources.register(new BuildWorker(
+                BuildWorkers.createSettings(
+                        options.memory().getWorkerBytes(), options.getProcessorCount(), pacer.getWorkerCount()),
+                options.getDataDirectory().getMigrationDirectory().resolve(LocalBuilds.WORKER_DIRECTORY),
+                IoBudget.UNLIMITED));
+        BuildWorkers.registerMetrics(registry, worker);
+        return worker;
     }
 
     private SqlEngine createSqlEngine(DdlService ddlService) {

@@ -13,6 +13,7 @@ import io.quorate.migration.Migrations;
 import io.quorate.migration.Stage;
 import io.quorate.migration.StoredMigrations;
 import io.quorate.migration.pacing.Pacer;
+import io.quorate.migration.worker.BuildWorker;
 import io.quorate.node.peer.PeerMessenger;
 import io.quorate.node.replica.Replica;
 import io.quorate.sql.api.DdlService;
@@ -29,6 +30,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,6 +55,7 @@ public final class MigrationService implements AutoCloseable {
             Store store,
             ApplyExecutor applyExecutor,
             Pacer pacer,
+            @Nullable BuildWorker worker,
             Path directory,
             DiskSpace diskSpace,
             double processorCount) {}
@@ -84,7 +87,12 @@ public final class MigrationService implements AutoCloseable {
         this.local = local;
         waiters = new MigrationWaiters(local.store(), local.pacer());
         builds = new LocalBuilds(
-                local.store(), local.applyExecutor(), local.pacer(), local.directory(), scheduler::requestStep);
+                local.store(),
+                local.applyExecutor(),
+                local.pacer(),
+                local.worker(),
+                local.directory(),
+                scheduler::requestStep);
         storedMigrations = StoredMigrations.register(local.store(), builds, this::queueChange);
         reports = new ReportExchange(group.replica(), group.messenger(), builds, local.pacer());
         Supplier<Migrations> migrations = storedMigrations::getMigrations;

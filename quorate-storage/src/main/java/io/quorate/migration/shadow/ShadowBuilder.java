@@ -7,6 +7,7 @@ import io.quorate.migration.pacing.Throttle;
 import io.quorate.migration.pacing.WorkerPool;
 import io.quorate.migration.shadow.ShadowProgress.Phase;
 import io.quorate.migration.sort.Frames;
+import io.quorate.migration.worker.BuildWorker;
 import io.quorate.platform.Directories;
 import io.quorate.platform.Threads;
 import io.quorate.store.ApplyExecutor;
@@ -111,6 +112,7 @@ public final class ShadowBuilder implements AutoCloseable {
     /**
      * Starts or resumes the build. After a restart, call it before applying any entry.
      *
+     * @param worker null to run every task in this process
      * @param directory for the files of this migration only, on the file system of the store
      * @param changeListener called, on any thread, when a task or phase ends and when conflicts appear or disappear
      */
@@ -118,19 +120,21 @@ public final class ShadowBuilder implements AutoCloseable {
             Store store,
             ApplyExecutor applyExecutor,
             Pacer pacer,
+            @Nullable BuildWorker worker,
             Path directory,
             ShadowPlan plan,
             Runnable changeListener) {
         BuildLimits limits = BuildLimits.createDefault(pacer.getWorkerCount());
+        Throttle throttle = new Throttle(pacer);
         return new ShadowBuilder(
                 new BuildEnvironment(
                         store,
                         applyExecutor,
                         ShadowLayout.fromPlan(plan),
                         limits,
-                        new Throttle(pacer),
+                        throttle,
                         changeListener,
-                        TaskRunner.IN_NODE),
+                        worker == null ? TaskRunner.IN_NODE : new WorkerTaskRunner(worker, throttle)),
                 directory);
     }
 
@@ -329,6 +333,7 @@ public final class ShadowBuilder implements AutoCloseable {
                 || (current != null && current.capture().hasFailed());
         long migrationId = environment.plan().migrationId();
         if (isAttemptInvalid) {
+            environment.taskRunner().recordInvalidAttempt();
             LOG.error("migration {}: the build is invalid and will be discarded", migrationId, cause);
         } else if (errorCount < EARLY_RETRY_DELAYS.size()) {
             LOG.warn("migration {}: a build task failed and will be repeated", migrationId, cause);
