@@ -1,6 +1,7 @@
 package io.quorate.platform;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import com.sun.management.OperatingSystemMXBean;
@@ -20,6 +21,11 @@ public final class NativeMemory implements AutoCloseable {
     private static final MethodHandle CALLOC =
             findFunction("calloc", FunctionDescriptor.of(ADDRESS, JAVA_LONG, JAVA_LONG));
     private static final MethodHandle FREE = findFunction("free", FunctionDescriptor.ofVoid(ADDRESS));
+
+    private static final LinuxFunction MADVISE =
+            new LinuxFunction("madvise", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
+    private static final int MADV_DONTNEED = 4;
+    private static final long MAX_PAGE_BYTES = 64 << 10;
 
     private final MemorySegment allocation;
     private final MemorySegment segment;
@@ -47,6 +53,15 @@ public final class NativeMemory implements AutoCloseable {
     /** Returns the memory of the machine, or the limit of this process's control group if that is lower. */
     public static long getMachineBytes() {
         return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    }
+
+    /** Returns the pages within {@code memory} to the kernel, where that is possible. Their contents become undefined. */
+    public static void releasePages(MemorySegment memory) {
+        long start = Math.ceilDiv(memory.address(), MAX_PAGE_BYTES) * MAX_PAGE_BYTES;
+        long end = (memory.address() + memory.byteSize()) / MAX_PAGE_BYTES * MAX_PAGE_BYTES;
+        if (start < end) {
+            MADVISE.call(start, end - start, MADV_DONTNEED);
+        }
     }
 
     /** Returns the memory, which starts at a cache line. */

@@ -8,8 +8,8 @@ import java.lang.foreign.MemorySegment;
 
 /**
  * A ring buffer of rows, in which a new entry overwrites the oldest ones. An entry is a header (column family id, key
- * length, row length, space for the row), the key and the row. Its position is the number of bytes that were appended
- * before it.
+ * length, row length, space for the row), the key and the row. Its position is its offset plus the capacity for each
+ * earlier pass over the buffer. A pass ends at the limit, which may change, so only that much memory is resident.
  *
  * <p>A read that races with an append may return wrong bytes but stays within the buffer, so that the caller can
  * validate it afterwards.
@@ -23,12 +23,17 @@ final class EntryRing {
     /** An entry that starts below this offset extends past it instead of wrapping around. */
     private final long capacity;
 
+    private long limitBytes;
     private long endPosition;
+
+    /** Entries of the previous pass exist only below this offset. Only the end of a pass raises it. */
+    private long previousEndOffset;
 
     EntryRing(MemorySegment memory) {
         this.memory = memory;
         capacity = memory.byteSize() - 2 * MAX_ENTRY_BYTES;
-        // Position 0 is then already overwritten, so zeroed memory refers to no entry.
+        limitBytes = capacity;
+        // Positions below the capacity are then already overwritten, so zeroed memory refers to no entry.
         endPosition = 2 * capacity;
     }
 
@@ -36,8 +41,48 @@ final class EntryRing {
         return HEADER_BYTES + key.bytes.length + rowLength <= MAX_ENTRY_BYTES;
     }
 
-    long getAppendedBytes() {
-        return endPosition - 2 * capacity;
+    /** Returns the size of the part of the buffer that holds entries. */
+    long getUsedBytes() {
+        return Math.max(getOffset(endPosition), previousEndOffset);
+    }
+
+    /** Returns whether the next entry overwrites another. */
+    boolean isFull() {
+        return getOffset(endPosition) < previousEndOffset;
+    }
+
+    /** Drops the entries that start beyond {@code byteCount}, and returns the offset from which memory is unused. */
+    long setLimit(long byteCount) {
+        limitBytes = Math.clamp(byteCount, 1, capacity);
+        previousEndOffset = Math.min(previousEndOffset, limitBytes);
+        advanceEnd(0);
+        return limitBytes + MAX_ENTRY_BYTES;
+    }
+
+    private void advanceEnd(int byteCount) {
+        long offset = getOffset(endPosition);
+        if (offset + byteCount < limitBytes) {
+            endPosition += byteCount;
+        } else {
+            endPosition += capacity - offset;
+            previousEndOffset = limitBytes;
+        }
+    }
+
+    /** Returns whether the entry at {@code position} has been neither overwritten nor dropped. */
+    boolean hasEntry(long position) {
+        long offset = getOffset(position);
+        long age = endPosition - position;
+        // An entry of the current pass is younger than the rest of that pass.
+        return age <= capacity && (offset < previousEndOffset || offset + age < capacity);
+    }
+
+    /** Returns whether an entry that satisfies {@link #hasEntry} is in the half that is overwritten next. */
+    boolean isOld(long position) {
+        long offset = getOffset(position);
+        long endOffset = getOffset(endPosition);
+        long remainingBytes = offset >= endOffset ? offset - endOffset : limitBytes - endOffset + offset;
+        return isFull() && remainingBytes < limitBytes / 2;
     }
 
     /** Returns the position of the new entry, which must satisfy {@link #canHold}. */
@@ -47,7 +92,7 @@ final class EntryRing {
         memory.set(JAVA_SHORT_UNALIGNED, offset + Long.BYTES, (short) row.length);
         MemorySegment.copy(key.bytes, 0, memory, JAVA_BYTE, offset + HEADER_BYTES, key.bytes.length);
         writeRow(offset, key, row);
-        endPosition += HEADER_BYTES + key.bytes.length + row.length;
+        advanceEnd(HEADER_BYTES + key.bytes.length + row.length);
         return position;
     }
 
@@ -66,10 +111,10 @@ final class EntryRing {
         MemorySegment.copy(row, 0, memory, JAVA_BYTE, offset + HEADER_BYTES + key.bytes.length, row.length);
     }
 
-    /** Returns whether the entry at {@code position} has not been overwritten and belongs to {@code key}. */
+    /** Returns whether the entry at {@code position} exists and belongs to {@code key}. */
     boolean hasKey(long position, RowKey key) {
         long offset = getOffset(position);
-        if (endPosition - position > capacity
+        if (!hasEntry(position)
                 || !canHold(key, 0)
                 || memory.get(JAVA_LONG_UNALIGNED, offset) >>> Short.SIZE != encodeKeyHeader(key)) {
             return false;
@@ -88,6 +133,15 @@ final class EntryRing {
         byte[] row = new byte[(int) memory.get(JAVA_LONG_UNALIGNED, offset) & MAX_ENTRY_BYTES];
         MemorySegment.copy(memory, JAVA_BYTE, offset + HEADER_BYTES + key.bytes.length, row, 0, row.length);
         return row;
+    }
+
+    /** Returns the key of an entry that satisfies {@link #hasEntry}. No append may run meanwhile. */
+    RowKey readKey(long position) {
+        long offset = getOffset(position);
+        long keyHeader = memory.get(JAVA_LONG_UNALIGNED, offset) >>> Short.SIZE;
+        byte[] key = new byte[(int) keyHeader & MAX_ENTRY_BYTES];
+        MemorySegment.copy(memory, JAVA_BYTE, offset + HEADER_BYTES, key, 0, key.length);
+        return new RowKey((int) (keyHeader >>> Short.SIZE), key);
     }
 
     private long getOffset(long position) {

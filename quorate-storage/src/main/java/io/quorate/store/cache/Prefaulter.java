@@ -12,13 +12,27 @@ import java.util.concurrent.Executors;
  */
 final class Prefaulter implements AutoCloseable {
     private static final int PAGE_BYTES = 4096;
+    private static final int STEP_BYTES = 1 << 20;
     private static final VarHandle WORD = ValueLayout.JAVA_LONG.varHandle();
 
     private final ExecutorService executor = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("row-cache-prefault").daemon().factory());
 
-    /** {@code memory} must be aligned to eight bytes. It may be in use, because its contents do not change. */
-    void prefaultMemory(MemorySegment memory) {
+    /**
+     * Faults in {@code memory} from {@code prefaultedBytes} to a little beyond {@code usedBytes}, and returns the new
+     * {@code prefaultedBytes}. The memory must be aligned to eight bytes. It may be in use, because its contents do not change.
+     */
+    long prefaultAhead(MemorySegment memory, long prefaultedBytes, long usedBytes, long limitBytes) {
+        long targetBytes = Math.min(Math.min(memory.byteSize(), limitBytes), (usedBytes / STEP_BYTES + 2) * STEP_BYTES);
+        if (targetBytes <= prefaultedBytes) {
+            return prefaultedBytes;
+        }
+        long startBytes = prefaultedBytes & -Long.BYTES;
+        prefaultMemory(memory.asSlice(startBytes, targetBytes - startBytes));
+        return targetBytes;
+    }
+
+    private void prefaultMemory(MemorySegment memory) {
         executor.execute(() -> {
             for (long offset = 0;
                     offset + Long.BYTES <= memory.byteSize() && !executor.isShutdown();

@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A write-through cache of the newest version of rows, outside the heap. A hit costs two dependent memory accesses,
- * where RocksDB needs dozens. Thread-safe until it is closed.
+ * where RocksDB needs dozens. Once it is full, it admits a row only at the second miss, so that rows which are used once
+ * do not evict the hot ones (journal/memory-budget.md). Thread-safe until it is closed.
  *
  * <p>Sequence numbers order writes and snapshots: a snapshot contains the writes whose number is at most its own. The
  * writer must record every write here before any reader has a snapshot that contains it.
@@ -18,6 +19,7 @@ public final class RowCache implements AutoCloseable {
     private final Prefaulter prefaulter = new Prefaulter();
     private final CacheShard[] shards = new CacheShard[SHARD_COUNT];
 
+    /** Memory becomes resident only as rows fill it, up to {@code capacityBytes} or a lower {@link #setLimit limit}. */
     public RowCache(long capacityBytes) {
         memory = new NativeMemory(capacityBytes);
         long shardBytes = capacityBytes / SHARD_COUNT / NativeMemory.CACHE_LINE_BYTES * NativeMemory.CACHE_LINE_BYTES;
@@ -33,12 +35,28 @@ public final class RowCache implements AutoCloseable {
 
     /** Caches a row that was read from the snapshot at {@code snapshotSequence}, unless it may have changed since. */
     public void offerRow(RowKey key, byte[] row, long snapshotSequence) {
-        selectShard(key).offerRow(key, row, snapshotSequence);
+        selectShard(key).offerRow(key, row, snapshotSequence, false);
+    }
+
+    /** Like {@link #offerRow}, for a row that is known to be hot. A full cache admits it at once. */
+    public void insertRow(RowKey key, byte[] row, long snapshotSequence) {
+        selectShard(key).offerRow(key, row, snapshotSequence, true);
     }
 
     /** Records the write at {@code sequence}, which is a deletion if {@code row} is null. */
     public void recordWrite(RowKey key, byte @Nullable [] row, long sequence) {
         selectShard(key).recordWrite(key, row, sequence);
+    }
+
+    /** Drops the rows beyond {@code limitBytes} and returns their memory to the kernel. The index does not shrink. */
+    public synchronized void setLimit(long limitBytes) {
+        for (CacheShard shard : shards) {
+            shard.setLimit(limitBytes / SHARD_COUNT);
+        }
+    }
+
+    public long getUsedBytes() {
+        return Arrays.stream(shards).mapToLong(CacheShard::getUsedBytes).sum();
     }
 
     private CacheShard selectShard(RowKey key) {

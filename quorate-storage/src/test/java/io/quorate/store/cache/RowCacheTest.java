@@ -7,8 +7,11 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RowCacheTest {
     private static final RowKey KEY = createKey(1, 7);
@@ -84,6 +87,87 @@ class RowCacheTest {
             }
         }
         assertThat(hitCount).isBetween(50_000, 150_000);
+    }
+
+    @Test
+    void returnsNewestRowOrNothingWhileLimitChangesAndIndexGrows() {
+        SplittableRandom random = new SplittableRandom(2);
+        Map<Integer, byte[]> expectedRows = new HashMap<>();
+        Map<Integer, Integer> writeSequences = new HashMap<>();
+        int hitCount = 0;
+        try (RowCache resized = new RowCache(64 << 20)) {
+            for (int sequence = 1; sequence <= 600_000; sequence++) {
+                if (sequence % 5000 == 0) {
+                    resized.setLimit(random.nextLong(sequence * 50L));
+                }
+                int id = random.nextInt(1 + random.nextInt(100_000));
+                RowKey key = createKey(id % 3, id / 3);
+                if (random.nextInt(3) == 0) {
+                    expectedRows.put(id, random.nextInt(10) == 0 ? null : generateRow(sequence));
+                    writeSequences.put(id, sequence);
+                    resized.recordWrite(key, expectedRows.get(id), sequence);
+                    continue;
+                }
+                byte[] expectedRow = expectedRows.get(id);
+                byte[] row = resized.findRow(key, sequence);
+                if (row != null) {
+                    hitCount++;
+                    assertThat(row).isEqualTo(expectedRow);
+                    assertThat(resized.findRow(key, writeSequences.get(id) - 1)).isNull();
+                } else if (expectedRow != null) {
+                    resized.offerRow(key, expectedRow, sequence);
+                }
+            }
+        }
+        assertThat(hitCount).isGreaterThan(20_000);
+    }
+
+    @Test
+    void holdsAllRowsThatFitAndUsesOnlyTheirMemory() {
+        try (RowCache large = new RowCache(1 << 30)) {
+            IntStream.range(0, 100_000).forEach(id -> large.recordWrite(createKey(1, id), new byte[100], 1));
+            assertThat(countCachedRows(large, 1, 100_000)).isGreaterThan(99_900);
+            assertThat(large.getUsedBytes()).isBetween(11_000_000L, 20_000_000L);
+
+            large.setLimit(10 << 20);
+            assertThat(large.getUsedBytes()).isLessThanOrEqualTo(10 << 20);
+            assertThat(countCachedRows(large, 1, 100_000)).isBetween(20_000L, 40_000L);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsHotRowsDuringScanOfSeveralTimesItsSize(boolean isUpdate) {
+        byte[] row = new byte[200];
+        IntStream.range(0, 3000).forEach(id -> cache.offerRow(createKey(3, id), row, 1));
+        IntStream.range(0, 500).forEach(id -> cache.insertRow(createKey(1, id), row, 1));
+
+        for (int id = 0; id < 10_000; id++) {
+            cache.offerRow(createKey(2, id), row, 1);
+            if (isUpdate) {
+                cache.recordWrite(createKey(2, id), row, 1);
+            }
+        }
+
+        assertThat(countCachedRows(cache, 1, 500)).isGreaterThan(450);
+        cache.offerRow(KEY, row, 1);
+        cache.offerRow(KEY, row, 1);
+        assertThat(cache.findRow(KEY, 1)).isEqualTo(row);
+    }
+
+    @Test
+    void keepsRowThatIsReadWhileOthersReplaceTheWholeCache() {
+        cache.insertRow(KEY, OLD_ROW, 1);
+        for (int id = 0; id < 10_000; id++) {
+            cache.insertRow(createKey(2, id), new byte[400], 1);
+            assertThat(cache.findRow(KEY, 1)).isEqualTo(OLD_ROW);
+        }
+    }
+
+    private static long countCachedRows(RowCache cache, int columnFamilyId, int idCount) {
+        return IntStream.range(0, idCount)
+                .filter(id -> cache.findRow(createKey(columnFamilyId, id), 1) != null)
+                .count();
     }
 
     @Test
