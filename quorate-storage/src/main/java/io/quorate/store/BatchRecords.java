@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.quorate.base.ByteReader;
 import io.quorate.base.ByteWriter;
+import io.quorate.store.unflushed.UnflushedWrites;
+import io.quorate.store.unflushed.WriteKind;
 import java.util.Arrays;
 import java.util.List;
 
@@ -38,6 +40,15 @@ final class BatchRecords {
                 reader.skip(reader.readVarInt());
             }
             return new RecordLocation(columnFamilyId, keyPrefix, start, keyStart, keyEnd, reader.position());
+        }
+
+        /** A value follows the key, after its length. */
+        WriteKind getKind() {
+            return switch (end - keyEnd) {
+                case 0 -> WriteKind.DELETION;
+                case 1 -> WriteKind.EMPTY_VALUE;
+                default -> WriteKind.VALUE;
+            };
         }
 
         int compareKeys(RecordLocation other, byte[] array) {
@@ -111,6 +122,24 @@ final class BatchRecords {
                 target.recordCount++;
             }
         }
+    }
+
+    /** Returns an action that records the present changes in {@code writes}, on any thread. */
+    Runnable prepareRecording(UnflushedWrites writes, long sequence) {
+        byte[] array = records.toByteArray();
+        return () -> {
+            ByteReader reader = new ByteReader(array, HEADER_BYTES, array.length - HEADER_BYTES);
+            while (reader.hasRemaining()) {
+                RecordLocation location = RecordLocation.read(reader);
+                writes.recordWrite(
+                        location.columnFamilyId(),
+                        array,
+                        location.keyStart(),
+                        location.keyEnd() - location.keyStart(),
+                        location.getKind(),
+                        sequence);
+            }
+        };
     }
 
     /** Returns the serialized records and clears them. */

@@ -3,6 +3,7 @@ package io.quorate.store;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.quorate.store.payload.StoreException;
+import io.quorate.store.unflushed.UnflushedWrites;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -11,9 +12,11 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteBatch;
@@ -58,6 +61,10 @@ final class BatchWriter {
                             .flatMap(List::stream))
             .toList();
     private final ReadWriteLock atomicityLock = new ReentrantReadWriteLock();
+    /** Held during each {@link #writeRecords}. */
+    private final Lock batchLock = new ReentrantLock();
+
+    private volatile @Nullable UnflushedWrites unflushedWrites;
 
     BatchWriter(RocksDB rocksDb, WriteOptions options) {
         this.rocksDb = rocksDb;
@@ -106,6 +113,43 @@ final class BatchWriter {
      * snapshot must not be taken during the call.
      */
     void writeRecords(BatchRecords records, Runnable concurrentWork) {
+        batchLock.lock();
+        try {
+            writeBatch(records, addRecording(records, concurrentWork));
+        } finally {
+            batchLock.unlock();
+        }
+    }
+
+    /** Records the keys of all writes after the returned sequence number in {@code writes}. Thread-safe. */
+    long startTracking(UnflushedWrites writes) {
+        unflushedWrites = writes;
+        return readSequenceBetweenBatches();
+    }
+
+    /** Thread-safe. */
+    void stopTracking() {
+        unflushedWrites = null;
+    }
+
+    /** Waits for a running {@link #writeRecords}. Thread-safe. */
+    long readSequenceBetweenBatches() {
+        return callWithLock(batchLock, rocksDb::getLatestSequenceNumber);
+    }
+
+    private Runnable addRecording(BatchRecords records, Runnable work) {
+        UnflushedWrites writes = unflushedWrites;
+        if (writes == null) {
+            return work;
+        }
+        Runnable recording = records.prepareRecording(writes, rocksDb.getLatestSequenceNumber() + 1);
+        return () -> {
+            work.run();
+            recording.run();
+        };
+    }
+
+    private void writeBatch(BatchRecords records, Runnable concurrentWork) {
         boolean isWorthPartitioning = records.getRecordCount() >= MIN_PARALLEL_RECORD_COUNT
                 && records.getSizeBytes()
                         <= Math.min(MAX_PARALLEL_BYTES, (long) records.getRecordCount() * MAX_PARALLEL_BYTES_PER_RECORD)

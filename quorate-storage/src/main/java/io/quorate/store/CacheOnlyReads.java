@@ -1,15 +1,12 @@
 package io.quorate.store;
 
-import org.jspecify.annotations.Nullable;
+import io.quorate.store.entry.KeyRange;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDBException;
 
 /** Finishes lookups from RocksDB's memtables and block cache, without a disk read. */
 final class CacheOnlyReads {
-    /** Bounds the time that a scan spends on deleted and superseded entries. */
-    private static final int MAX_SKIPPED_ENTRY_COUNT = 4096;
-
     private CacheOnlyReads() {}
 
     static void readRow(StoreVersion version, Keyspace keyspace, byte[] storedKey, RowLookup lookup) {
@@ -17,27 +14,22 @@ final class CacheOnlyReads {
         try (ReadOptions options = createOptions(version)) {
             row = keyspace.getRocksDb().get(keyspace.getHandle(), options, storedKey);
         } catch (RocksDBException _) {
-            lookup.finish(Lookup.State.NEEDS_BLOCKING_READ);
+            lookup.requireBlockingRead();
             return;
         }
         // RocksDB reports an empty value if the key may be in a file that it has not opened yet.
         if (row != null && row.length == 0) {
-            lookup.finish(Lookup.State.NEEDS_BLOCKING_READ);
+            lookup.requireBlockingRead();
         } else {
             version.offerRow(keyspace, storedKey, row);
-            lookup.complete(row);
+            lookup.setRow(row);
         }
     }
 
     static void scanRange(
-            StoreVersion version,
-            Keyspace keyspace,
-            byte @Nullable [] start,
-            byte @Nullable [] end,
-            boolean descending,
-            RangeLookup lookup) {
-        ReadOptions options = createOptions(version).setMaxSkippableInternalKeys(MAX_SKIPPED_ENTRY_COUNT);
-        try (KeyspaceIterator iterator = new KeyspaceIterator(keyspace, options, start, end)) {
+            StoreVersion version, Keyspace keyspace, KeyRange range, boolean descending, RangeLookup lookup) {
+        ReadOptions options = createOptions(version).setMaxSkippableInternalKeys(RangeSearch.MAX_SKIPPED_ENTRY_COUNT);
+        try (KeyspaceIterator iterator = new KeyspaceIterator(keyspace, options, range.start(), range.end())) {
             if (descending) {
                 iterator.seekToLast();
             } else {
@@ -52,7 +44,7 @@ final class CacheOnlyReads {
             }
             lookup.finishScan();
         } catch (RocksDBException _) {
-            lookup.finish(Lookup.State.NEEDS_BLOCKING_READ);
+            lookup.requireBlockingRead();
         }
     }
 

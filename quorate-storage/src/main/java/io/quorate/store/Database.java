@@ -47,6 +47,7 @@ final class Database extends ReferenceCounted {
     private final Flusher flusher = new Flusher(this);
     private final SpaceReserve spaceReserve;
     private final RowCache rowCache;
+    private final LookupTrees lookupTrees;
     private final DiskReadDetector diskReadDetector = new DiskReadDetector(new DiskReadMonitor()::pollDiskReads);
     private final KeyspaceRegistry keyspaces = new KeyspaceRegistry(this);
     /** The read errors since the files were last verified. They count as damage, but may be transient. */
@@ -57,12 +58,13 @@ final class Database extends ReferenceCounted {
     private volatile boolean unwritable;
     private volatile @Nullable Executor deletionExecutor;
 
-    private Database(Path directory, RocksOptions options, RocksDB rocksDb, RowCache rowCache) {
+    private Database(Path directory, RocksOptions options, RocksDB rocksDb, StoreOptions storeOptions) {
         this.directory = directory;
         this.options = options;
         this.rocksDb = rocksDb;
         writer = new BatchWriter(rocksDb, options.getWriteOptions());
-        this.rowCache = rowCache;
+        rowCache = new RowCache(storeOptions.rowCacheBytes());
+        lookupTrees = new LookupTrees(this, storeOptions);
         spaceReserve = new SpaceReserve(directory.resolve("..").normalize());
     }
 
@@ -81,7 +83,7 @@ final class Database extends ReferenceCounted {
             RocksDB rocksDb = isReadOnly
                     ? RocksDB.openReadOnly(options.getDatabaseOptions(), directory.toString(), descriptors, handles)
                     : RocksDB.open(options.getDatabaseOptions(), directory.toString(), descriptors, handles);
-            Database database = new Database(directory, options, rocksDb, new RowCache(storeOptions.rowCacheBytes()));
+            Database database = new Database(directory, options, rocksDb, storeOptions);
             database.keyspaces.registerColumnFamilies(names, handles.subList(1, handles.size()));
             return database;
         } catch (RocksDBException e) {
@@ -173,6 +175,10 @@ final class Database extends ReferenceCounted {
 
     RowCache getRowCache() {
         return rowCache;
+    }
+
+    LookupTrees getLookupTrees() {
+        return lookupTrees;
     }
 
     RocksOptions getOptions() {
@@ -344,6 +350,7 @@ final class Database extends ReferenceCounted {
     }
 
     private void closeRocksDb() {
+        lookupTrees.close();
         rocksDb.close();
         rowCache.close();
         options.close();

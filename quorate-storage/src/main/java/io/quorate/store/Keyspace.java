@@ -34,6 +34,7 @@ public final class Keyspace extends ReferenceCounted {
 
     private final byte[] prefix;
     private final WriteThrottle throttle;
+    private final IngestionTracker ingestions;
     private volatile @Nullable Executor fileDeleter;
     private volatile WriteTracker writeTracker = WriteTracker.NONE;
     private final RowChangeCounter rowChanges;
@@ -51,6 +52,7 @@ public final class Keyspace extends ReferenceCounted {
         prefix = new byte[0];
         rowChanges = new RowChangeCounter();
         throttle = new WriteThrottle(this::countLevel0Files);
+        ingestions = new IngestionTracker(database.getRocksDb());
     }
 
     /** Creates a keyspace inside {@code columnFamily}, whose keys are stored after its id. */
@@ -64,6 +66,7 @@ public final class Keyspace extends ReferenceCounted {
         columnFamilyId = columnFamily.columnFamilyId;
         prefix = Database.encodeNumber(name.keyspaceId());
         throttle = columnFamily.throttle;
+        ingestions = columnFamily.ingestions;
     }
 
     /** Returns whether the table files also hold other keyspaces, and so cannot be read or ingested directly. */
@@ -181,6 +184,10 @@ public final class Keyspace extends ReferenceCounted {
     /** Only the keyspace of a primary key counts changes. */
     public RowChangeCounter getRowChanges() {
         return rowChanges;
+    }
+
+    public IngestionTracker getIngestions() {
+        return ingestions;
     }
 
     WriteTracker getWriteTracker() {

@@ -39,6 +39,13 @@ final class KeyspaceSet extends ReferenceCounted {
         return keyspace;
     }
 
+    /** Returns the keyspaces that have column families of their own. */
+    List<Keyspace> listUnshared() {
+        return keyspacesById.values().stream()
+                .filter(keyspace -> !keyspace.isShared())
+                .toList();
+    }
+
     long getFileBytes() {
         return keyspacesById.values().stream()
                 .map(Keyspace::getColumnFamily)

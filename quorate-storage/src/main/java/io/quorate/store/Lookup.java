@@ -31,14 +31,21 @@ public abstract sealed class Lookup permits RowLookup, RangeLookup {
         return completion;
     }
 
-    /** Precedes the first disk read. */
+    /** Follows the start of the first disk read. */
     final void createCompletion() {
         completion = new CompletableFuture<>();
     }
 
-    final void finish(State result) {
-        state = result;
+    final void signalCompletion() {
         completion.complete(null);
+    }
+
+    final void markComplete() {
+        state = State.COMPLETE;
+    }
+
+    final void requireBlockingRead() {
+        state = State.NEEDS_BLOCKING_READ;
     }
 
     final void checkComplete() {

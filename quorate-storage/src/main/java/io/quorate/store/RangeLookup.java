@@ -41,6 +41,10 @@ public final class RangeLookup extends Lookup {
 
     /** Follows the end of the range, or an {@link #addEntry} that returned false. */
     void finishScan() {
-        finish(resultBytes <= MAX_RESULT_BYTES ? State.COMPLETE : State.NEEDS_BLOCKING_READ);
+        if (resultBytes <= MAX_RESULT_BYTES) {
+            markComplete();
+        } else {
+            requireBlockingRead();
+        }
     }
 }

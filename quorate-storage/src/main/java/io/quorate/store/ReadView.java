@@ -3,10 +3,10 @@ package io.quorate.store;
 import io.quorate.platform.BlockReader;
 import io.quorate.schema.TableDefinition;
 import io.quorate.store.catalog.Catalog;
+import io.quorate.store.entry.KeyRange;
 import io.quorate.store.payload.PayloadHeader;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.SortedMap;
@@ -96,8 +96,11 @@ public final class ReadView implements AutoCloseable {
         return version.readValue(keyspace, key);
     }
 
-    /** Like {@link #get}, without blocking. {@code reader} belongs to the calling thread, and {@code key} must not change. */
-    public RowLookup startLookup(long keyspaceId, byte[] key, BlockReader reader) {
+    /**
+     * Like {@link #get}, without blocking. {@code key} must not change. {@code reader} belongs to the calling thread;
+     * without one, only caches are searched.
+     */
+    public RowLookup startLookup(long keyspaceId, byte[] key, @Nullable BlockReader reader) {
         return version.startLookup(getKeyspace(keyspaceId), key, reader);
     }
 
@@ -108,15 +111,9 @@ public final class ReadView implements AutoCloseable {
             byte @Nullable [] end,
             boolean descending,
             int maxEntryCount,
-            BlockReader reader) {
-        RangeLookup lookup = new RangeLookup(maxEntryCount);
-        Keyspace keyspace = getKeyspace(keyspaceId);
-        if (start != null && end != null && Arrays.compareUnsigned(start, end) >= 0) {
-            lookup.finishScan();
-        } else {
-            CacheOnlyReads.scanRange(version, keyspace, start, end, descending, lookup);
-        }
-        return lookup;
+            @Nullable BlockReader reader) {
+        KeyRange range = new KeyRange(start == null ? new byte[0] : start, end);
+        return version.startScan(getKeyspace(keyspaceId), range, descending, maxEntryCount, reader);
     }
 
     /** Like {@link #get}, but neither reads nor fills the row cache. */

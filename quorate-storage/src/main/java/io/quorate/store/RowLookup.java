@@ -14,8 +14,8 @@ public final class RowLookup extends Lookup {
         return row;
     }
 
-    void complete(byte @Nullable [] result) {
+    void setRow(byte @Nullable [] result) {
         row = result;
-        finish(State.COMPLETE);
+        markComplete();
     }
 }

@@ -1,5 +1,6 @@
 package io.quorate.store;
 
+import io.quorate.platform.NativeMemory;
 import io.quorate.store.catalog.Catalog;
 import io.quorate.store.payload.RetentionHold;
 import io.quorate.store.payload.SessionResult;
@@ -30,6 +31,7 @@ public final class Store implements AutoCloseable {
     private final StoreOptions options;
     private final Cache cache;
     private final KeyspaceMaintenance maintenance = new KeyspaceMaintenance();
+    private final TreeRefresher treeRefresher = new TreeRefresher(this::retainVersion, maintenance);
     private final TableFileStall tableFileStall = new TableFileStall();
     private final ImportTargets importTargets = new ImportTargets();
     private final Applier applier;
@@ -58,6 +60,10 @@ public final class Store implements AutoCloseable {
         if (version.appliedIndex > 0) {
             maintenance.scheduleSpareCreation(generation);
         }
+        // Lookups will be needed, and their first flush costs nothing before the log is replayed.
+        if (generation.database().measureDataBytes() > NativeMemory.getMachineBytes()) {
+            treeRefresher.startRefreshing();
+        }
     }
 
     /** Opens the store in {@code directory}, or creates an empty one. */
@@ -67,7 +73,7 @@ public final class Store implements AutoCloseable {
         return new Store(storeDirectory, limited, RocksOptions.createCache(limited));
     }
 
-    private static Generation openGeneration(Path path, StoreOptions options, Cache cache) {
+    private Generation openGeneration(Path path, StoreOptions options, Cache cache) {
         ExternalOpenDetector detector = new ExternalOpenDetector(path);
         detector.checkLastOpen();
         Generation opened = Generation.open(path, options, cache);
@@ -76,6 +82,7 @@ public final class Store implements AutoCloseable {
             // The other program may be an earlier release.
             detector.deleteMarker();
         }
+        opened.database().getLookupTrees().setDemandListener(treeRefresher::startRefreshing);
         return opened;
     }
 
@@ -270,6 +277,11 @@ public final class Store implements AutoCloseable {
         }
     }
 
+    /** Returns once {@link Lookup}s can read table files, which they otherwise can shortly after the first. Blocks. */
+    public void prepareLookups() {
+        treeRefresher.prepareTrees();
+    }
+
     /** Returns the size of the files of all tables and ready shadow tables. */
     public long estimateTableBytes() {
         StoreVersion current = retainVersion();
@@ -401,6 +413,10 @@ public final class Store implements AutoCloseable {
         tableFileStall.startStall(generation.database(), duration, isIntermittent);
     }
 
+    TreeRefresher getTreeRefresher() {
+        return treeRefresher;
+    }
+
     KeyspaceMaintenance getMaintenance() {
         return maintenance;
     }
@@ -504,6 +520,7 @@ public final class Store implements AutoCloseable {
     public void close() {
         if (closed.compareAndSet(false, true)) {
             tableFileStall.close();
+            treeRefresher.close();
             maintenance.close();
             servedVersion.release();
             version.release();

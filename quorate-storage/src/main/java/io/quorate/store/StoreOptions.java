@@ -11,6 +11,8 @@ package io.quorate.store;
  * @param fileBytes the size of the table files that compactions write
  * @param baseLevelBytes the largest target size of the level below level 0
  * @param keyFilterBytes the memory outside the heap for the primary's filters of unique keys, or 0
+ * @param lookupCacheBytes the cache for the index, filter and data blocks of {@link Lookup}s. It is filled only while they
+ *     bypass the page cache, whose share of the memory it then takes.
  */
 public record StoreOptions(
         long rowCacheBytes,
@@ -20,7 +22,8 @@ public record StoreOptions(
         long memtableBytes,
         long fileBytes,
         long baseLevelBytes,
-        long keyFilterBytes) {
+        long keyFilterBytes,
+        long lookupCacheBytes) {
     private static final long MAX_WRITE_BUFFER_BYTES = 256L << 20;
 
     /** The kernel frees a killed process's memory before it closes its sockets, so more would delay a failover. */
@@ -52,7 +55,8 @@ public record StoreOptions(
                 writeBufferBytes / 4,
                 writeBufferBytes / 4,
                 writeBufferBytes,
-                keyFilterBytes);
+                keyFilterBytes,
+                blockCacheBytes / 2);
     }
 
     /** Divides {@code memoryBytes} among the memtables and the two caches. */
@@ -82,7 +86,13 @@ public record StoreOptions(
                 memtableBytes,
                 fileBytes,
                 baseLevelBytes,
-                keyFilterBytes);
+                keyFilterBytes,
+                lookupCacheBytes);
+    }
+
+    /** Returns the heap that the keys of unflushed writes may use while there are {@link Lookup}s. */
+    public long getUnflushedKeyBytes() {
+        return writeBufferBytes / 3;
     }
 
     /** For scale models: divides the memtables, files and levels. RocksDB raises a memtable to at least 64 KiB. */
@@ -95,6 +105,7 @@ public record StoreOptions(
                 memtableBytes / divisor,
                 fileBytes / divisor,
                 baseLevelBytes / divisor,
-                keyFilterBytes);
+                keyFilterBytes,
+                lookupCacheBytes);
     }
 }

@@ -3,7 +3,10 @@ package io.quorate.store;
 import io.quorate.platform.BlockReader;
 import io.quorate.store.cache.RowKey;
 import io.quorate.store.catalog.Catalog;
+import io.quorate.store.entry.KeyRange;
+import io.quorate.store.entry.SortedRun;
 import io.quorate.store.payload.StoreException;
+import io.quorate.store.sst.FileQuery;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.SortedMap;
@@ -24,7 +27,7 @@ final class StoreVersion extends ReferenceCounted {
     final long commitTimeMicros;
     final List<PendingCheck> pendingChecks;
     final Snapshot snapshot;
-    private final long sequence;
+    final long sequence;
     private final ReadOptions readOptions;
 
     StoreVersion(
@@ -73,16 +76,40 @@ final class StoreVersion extends ReferenceCounted {
         return row;
     }
 
-    RowLookup startLookup(Keyspace keyspace, byte[] key, BlockReader reader) {
+    RowLookup startLookup(Keyspace keyspace, byte[] key, @Nullable BlockReader reader) {
         RowLookup lookup = new RowLookup();
         byte[] storedKey = keyspace.toStoredKey(key);
         byte[] row = keyspace.isRowCacheEnabledAt(sequence)
                 ? database.getRowCache().findRow(new RowKey(keyspace.getColumnFamilyId(), storedKey), sequence)
                 : null;
         if (row != null) {
-            lookup.complete(row);
-        } else {
+            lookup.setRow(row);
+            return lookup;
+        }
+        LookupTree tree = reader == null ? null : database.getLookupTrees().findTree(keyspace);
+        SortedRun.Entry write = tree == null ? null : tree.unflushedKeys().findWrite(key, sequence);
+        if (reader == null || tree == null || (write != null && write.isValueOmitted())) {
             CacheOnlyReads.readRow(this, keyspace, storedKey, lookup);
+        } else if (write != null) {
+            lookup.setRow(write.value());
+        } else {
+            FileQuery query = FileQuery.forKey(key, sequence, tree.cache(), reader);
+            new RowSearch(this, keyspace, tree.files(), query, lookup).startSearch();
+        }
+        return lookup;
+    }
+
+    RangeLookup startScan(
+            Keyspace keyspace, KeyRange range, boolean descending, int maxEntryCount, @Nullable BlockReader reader) {
+        RangeLookup lookup = new RangeLookup(maxEntryCount);
+        LookupTree tree = reader == null ? null : database.getLookupTrees().findTree(keyspace);
+        if (!range.isBelowEnd(range.start(), 0, range.start().length)) {
+            lookup.finishScan();
+        } else if (reader == null || tree == null) {
+            CacheOnlyReads.scanRange(this, keyspace, range, descending, lookup);
+        } else {
+            FileQuery query = FileQuery.forRange(range, descending, sequence, tree.cache(), reader);
+            new RangeSearch(this, keyspace, tree, query, lookup).startSearch();
         }
         return lookup;
     }

@@ -22,6 +22,7 @@ public final class FileIngester {
         if (remaining.isEmpty()) {
             return;
         }
+        keyspace.getIngestions().startIngestion();
         try (IngestExternalFileOptions options = new IngestExternalFileOptions()
                 .setMoveFiles(true)
                 .setSnapshotConsistency(false)
@@ -35,6 +36,8 @@ public final class FileIngester {
         } catch (IllegalArgumentException e) {
             // The Java binding has no code for the status ColumnFamilyDropped.
             throw new StoreException("cannot ingest files into " + keyspace + ", which was dropped", e);
+        } finally {
+            keyspace.getIngestions().finishIngestion();
         }
     }
 }

@@ -33,6 +33,10 @@ public final class FlushedFiles {
         }
     }
 
+    List<List<SstFileMetaData>> getLevels() {
+        return levels;
+    }
+
     /** Returns the files that can have entries of {@code range} up to {@code maxSequence}, by level. */
     public List<List<FileReference>> selectFiles(KeyRange range, long maxSequence) {
         return levels.stream()

@@ -29,10 +29,6 @@ final class SstFile implements Closeable {
     private static final int FOOTER_CHECKSUM_OFFSET = 5;
     private static final int CHECKSUM_SALT_OFFSET = 9;
     private static final int META_INDEX_LENGTH_OFFSET = 13;
-    // The bits of a block's last four bytes.
-    private static final int HASH_INDEX_FLAG = 1 << 31;
-    private static final int UNIFORM_KEYS_FLAG = 1 << 29;
-    private static final int RESTART_COUNT_MASK = (1 << 28) - 1;
 
     /** From format version 6 on, {@code index} is null and the meta index locates the index block. */
     record Footer(BlockHandle metaIndex, @Nullable BlockHandle index) {}
@@ -44,12 +40,13 @@ final class SstFile implements Closeable {
     private ByteBuffer window = ByteBuffer.allocate(0);
     private final ByteWriter decompressed = new ByteWriter(0);
     private long windowOffset;
-    private int checksumSalt;
+    private BlockDecoder decoder;
 
     SstFile(Path path, long size, FileAccess access) throws IOException {
         this.access = access;
         this.size = size;
         this.path = path;
+        decoder = new BlockDecoder(path, 0);
         channel = access.openChannel(path);
     }
 
@@ -76,10 +73,11 @@ final class SstFile implements Closeable {
                 throw createError("malformed block handle in the footer: " + e.getMessage());
             }
         }
-        checksumSalt = readFixedInt(array, start + CHECKSUM_SALT_OFFSET);
+        decoder = new BlockDecoder(path, readFixedInt(array, start + CHECKSUM_SALT_OFFSET));
         byte[] footer = Arrays.copyOfRange(array, start, start + FOOTER_BYTES);
         Arrays.fill(footer, FOOTER_CHECKSUM_OFFSET, CHECKSUM_SALT_OFFSET, (byte) 0);
-        verifyChecksum(footer, 0, FOOTER_BYTES - 1, footerOffset, readFixedInt(array, start + FOOTER_CHECKSUM_OFFSET));
+        decoder.verifyChecksum(
+                footer, 0, FOOTER_BYTES - 1, footerOffset, readFixedInt(array, start + FOOTER_CHECKSUM_OFFSET));
         int length = readFixedInt(array, start + META_INDEX_LENGTH_OFFSET);
         return new Footer(new BlockHandle(footerOffset - BLOCK_TRAILER_BYTES - length, length), null);
     }
@@ -102,57 +100,21 @@ final class SstFile implements Closeable {
                 handle.offset(),
                 handle.length() + BLOCK_TRAILER_BYTES,
                 lastBlock.offset() + lastBlock.length() + BLOCK_TRAILER_BYTES);
-        byte[] array = window.array();
-        int compressionType = Byte.toUnsignedInt(array[start + handle.length()]);
-        verifyChecksum(
-                array, start, handle.length(), handle.offset(), readFixedInt(array, start + handle.length() + 1));
-        return switch (compressionType) {
-            case SstFormat.COMPRESSION_NONE -> locateEntries(array, start, handle.length());
-            case SstFormat.COMPRESSION_LZ4 -> decompressEntries(new ByteReader(array, start, handle.length()));
-            default -> throw createError("unsupported compression type " + compressionType);
-        };
+        return new Block(decoder.decodeBlock(handle, window.array(), start, decompressed), decoder).readEntries();
     }
 
-    /** The checksum covers {@code length} bytes and the byte after them, which are at {@code fileOffset}. */
-    private void verifyChecksum(byte[] array, int start, int length, long fileOffset, int expected)
-            throws TableFileException {
-        int salt = checksumSalt == 0 ? 0 : checksumSalt ^ ((int) fileOffset + (int) (fileOffset >>> Integer.SIZE));
-        if (SstFormat.computeChecksum(array, start, length, Byte.toUnsignedInt(array[start + length])) + salt
-                != expected) {
-            throw createError("checksum mismatch at offset " + fileOffset);
-        }
+    /** Valid after {@link #readFooter}. */
+    BlockDecoder getDecoder() {
+        return decoder;
     }
 
     TableFileException createError(String problem) {
-        return new TableFileException(path, problem);
+        return decoder.createError(problem);
     }
 
     @Override
     public void close() throws IOException {
         channel.close();
-    }
-
-    private ByteReader decompressEntries(ByteReader block) throws IOException {
-        decompressed.reset();
-        decompressed.reserve(block.readVarInt());
-        int length = SstFormat.LZ4
-                .safeDecompressor()
-                .decompress(block.array(), block.position(), block.remaining(), decompressed.array(), 0);
-        return locateEntries(decompressed.array(), 0, length);
-    }
-
-    /** Skips the hash index and the restart points at the end of a block. */
-    private ByteReader locateEntries(byte[] array, int start, int length) throws IOException {
-        int end = start + length - Integer.BYTES;
-        int descriptor = readFixedInt(array, end);
-        if ((descriptor & ~(HASH_INDEX_FLAG | UNIFORM_KEYS_FLAG | RESTART_COUNT_MASK)) != 0) {
-            throw createError("unsupported block flags " + Integer.toHexString(descriptor));
-        }
-        if ((descriptor & HASH_INDEX_FLAG) != 0) {
-            int bucketCount = readFixedInt(array, end - Integer.BYTES) >>> Short.SIZE;
-            end -= Short.BYTES + bucketCount;
-        }
-        return new ByteReader(array, start, end - start - (descriptor & RESTART_COUNT_MASK) * Integer.BYTES);
     }
 
     /** Returns the position in the window of {@code length} bytes at {@code offset} in the file. */

@@ -6,6 +6,7 @@ import io.quorate.base.ByteReader;
 import io.quorate.base.ByteWriter;
 import io.quorate.store.entry.KeyPrefix;
 import io.quorate.store.entry.KeyRange;
+import io.quorate.store.sst.EntryFormat.IndexEntry;
 import io.quorate.store.sst.SstFormat.BlockHandle;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -13,15 +14,23 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** Finds data blocks through the index of a table file. */
-final class SstIndex {
+/**
+ * Locates the index and the filter of a table file.
+ *
+ * @param root the index of the data blocks or, if {@code isPartitioned}, of the index partitions
+ * @param filterRoot the index of the filter partitions, if the file has a partitioned filter of whole keys
+ */
+record SstIndex(
+        BlockHandle root,
+        boolean isPartitioned,
+        EntryFormat format,
+        @Nullable BlockHandle filterRoot) {
     private static final byte[] ZERO = {0};
+    private static final String FILTER_BLOCK = "partitionedfilter.rocksdb.BuiltinBloomFilter";
 
-    private SstIndex() {}
-
-    /** Returns the blocks that can hold keys of {@code range}. Only the first and the last can hold other keys. */
-    static List<BlockHandle> findDataBlocks(SstFile file, KeyRange range) throws IOException {
+    static SstIndex readFrom(SstFile file) throws IOException {
         SstFile.Footer footer = file.readFooter();
         Map<String, byte[]> metaIndex = readMetaBlock(file, footer.metaIndex());
         Map<String, byte[]> properties = readMetaBlock(file, findHandle(file, metaIndex, SstFormat.PROPERTIES_BLOCK));
@@ -30,47 +39,45 @@ final class SstIndex {
                 || isSet(properties, "rocksdb.num.range-deletions")) {
             throw file.createError("range deletions or index_type=%d are not supported".formatted(indexType));
         }
-        List<BlockHandle> handles = searchIndexBlock(
-                file,
+        boolean hasFilter = metaIndex.containsKey(FILTER_BLOCK)
+                && properties.getOrDefault("rocksdb.block.based.table.whole.key.filtering", ZERO)[0] == '1';
+        return new SstIndex(
                 footer.index() == null ? findHandle(file, metaIndex, "rocksdb.index") : footer.index(),
-                properties,
-                range);
-        if (indexType == SstFormat.INDEX_SINGLE_BLOCK) {
+                indexType == SstFormat.INDEX_PARTITIONED,
+                new EntryFormat(
+                        isSet(properties, SstFormat.INDEX_HAS_USER_KEYS_PROPERTY) ? 0 : SstFormat.KEY_TRAILER_BYTES,
+                        !isSet(properties, "rocksdb.index.value.is.delta.encoded")),
+                hasFilter ? findHandle(file, metaIndex, FILTER_BLOCK) : null);
+    }
+
+    /** Returns the blocks that can hold keys of {@code range}. Only the first and the last can hold other keys. */
+    static List<BlockHandle> findDataBlocks(SstFile file, KeyRange range) throws IOException {
+        SstIndex index = readFrom(file);
+        List<BlockHandle> handles = index.searchBlock(file, index.root, range);
+        if (!index.isPartitioned) {
             return handles;
         }
         List<BlockHandle> blocks = new ArrayList<>();
         for (BlockHandle partition : handles) {
-            blocks.addAll(searchIndexBlock(file, partition, properties, range));
+            blocks.addAll(index.searchBlock(file, partition, range));
         }
         return blocks;
     }
 
-    private static List<BlockHandle> searchIndexBlock(
-            SstFile file, BlockHandle handle, Map<String, byte[]> properties, KeyRange range) throws IOException {
-        int keyTrailerBytes =
-                isSet(properties, SstFormat.INDEX_HAS_USER_KEYS_PROPERTY) ? 0 : SstFormat.KEY_TRAILER_BYTES;
-        boolean hasValueLengths = !isSet(properties, "rocksdb.index.value.is.delta.encoded");
-        ByteReader index = file.readEntries(handle);
+    private List<BlockHandle> searchBlock(SstFile file, BlockHandle handle, KeyRange range) throws IOException {
         List<BlockHandle> blocks = new ArrayList<>();
-        // The key of an index entry is at or above every key of its block, and at or below every key of the next.
-        while (index.hasRemaining()) {
-            if (index.readVarInt() != 0) {
-                throw file.createError("an index restart interval above 1 is not supported");
-            }
-            int storedKeyLength = index.readVarInt();
-            if (hasValueLengths) {
-                index.readVarInt();
-            }
-            int keyStart = index.skip(storedKeyLength);
-            int keyEnd = keyStart + storedKeyLength - keyTrailerBytes;
-            long blockOffset = index.readVarLong();
-            int blockLength = index.readVarInt();
-            if (!range.isBelowStart(index.array(), keyStart, keyEnd)) {
-                blocks.add(new BlockHandle(blockOffset, blockLength));
-                if (!range.isBelowEnd(index.array(), keyStart, keyEnd)) {
-                    break;
+        try {
+            for (ByteReader entries = file.readEntries(handle); entries.hasRemaining(); ) {
+                IndexEntry entry = format.readIndexEntry(entries);
+                if (!range.isBelowStart(entries.array(), entry.keyStart(), entry.keyEnd())) {
+                    blocks.add(entry.block());
+                    if (!range.isBelowEnd(entries.array(), entry.keyStart(), entry.keyEnd())) {
+                        break;
+                    }
                 }
             }
+        } catch (IllegalArgumentException e) {
+            throw file.createError("malformed index block: " + e.getMessage());
         }
         return blocks;
     }

@@ -122,7 +122,7 @@ class BuildScaleTest {
 
     private static StoreOptions createStoreOptions(long writeBufferBytes) {
         return new StoreOptions(
-                2 << 20, 16 << 20, writeBufferBytes, 4, writeBufferBytes / 4, FILE_BYTES, 4 * FILE_BYTES, 0);
+                2 << 20, 16 << 20, writeBufferBytes, 4, writeBufferBytes / 4, FILE_BYTES, 4 * FILE_BYTES, 0, 1 << 20);
     }
 
     private RandomWriter createWriter(Consumer<byte[]> payloadSink) {

@@ -1,0 +1,30 @@
+package io.quorate.store.sst;
+
+import io.quorate.platform.BlockReader;
+import io.quorate.store.cache.BlockCache;
+import io.quorate.store.entry.KeyRange;
+
+/**
+ * What a lookup reads from the runs of a {@link FileTree}, and through what.
+ *
+ * @param maxSequence later writes are ignored
+ * @param isSingleKey whether the start is the only key of the range, so that filters apply
+ */
+public record FileQuery(
+        KeyRange range,
+        boolean descending,
+        long maxSequence,
+        boolean isSingleKey,
+        long filterHash,
+        BlockCache cache,
+        BlockReader reader) {
+    public static FileQuery forKey(byte[] key, long maxSequence, BlockCache cache, BlockReader reader) {
+        KeyRange range = new KeyRange(key, KeyRange.getSuccessor(key));
+        return new FileQuery(range, false, maxSequence, true, FilterPartition.hashKey(key), cache, reader);
+    }
+
+    public static FileQuery forRange(
+            KeyRange range, boolean descending, long maxSequence, BlockCache cache, BlockReader reader) {
+        return new FileQuery(range, descending, maxSequence, false, 0, cache, reader);
+    }
+}

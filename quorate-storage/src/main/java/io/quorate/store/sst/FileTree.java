@@ -1,0 +1,99 @@
+package io.quorate.store.sst;
+
+import io.quorate.store.cache.BlockCache;
+import io.quorate.store.entry.SortedRun;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.SstFileMetaData;
+
+/** One listing of a keyspace's table files, open for asynchronous reads. Immutable. */
+public final class FileTree {
+    public static final FileTree EMPTY = new FileTree();
+
+    /**
+     * @param smallestSequence the only sequence number of an ingested file, whose entries store 0
+     * @param file null if it could not be opened, which fails the lookups that need it
+     */
+    record Member(
+            byte[] smallestKey,
+            byte[] largestKey,
+            long smallestSequence,
+            @Nullable TableFile file) {}
+
+    /** From the newest data to the oldest. */
+    private final List<List<Member>> runs = new ArrayList<>();
+
+    private final Map<String, TableFile> openFiles = new HashMap<>();
+    private @Nullable IOException openFailure;
+
+    private FileTree() {}
+
+    /** Shares the files that {@code previous} has, and opens others while it has fewer than {@code maxFileCount}. Blocks. */
+    public FileTree(FlushedFiles listing, FileTree previous, long maxFileCount, BlockCache cache) {
+        for (List<SstFileMetaData> level : listing.getLevels()) {
+            if (!level.isEmpty()) {
+                runs.add(level.stream()
+                        .map(file -> new Member(
+                                file.smallestKey(),
+                                file.largestKey(),
+                                file.smallestSeqno(),
+                                openFile(file, previous, maxFileCount, cache)))
+                        .toList());
+            }
+        }
+    }
+
+    /** Returns whether this platform can probe RocksDB's filters, without which a lookup would read every run. */
+    public static boolean isSupported() {
+        return FilterPartition.isSupported();
+    }
+
+    private @Nullable TableFile openFile(
+            SstFileMetaData metadata, FileTree previous, long maxFileCount, BlockCache cache) {
+        TableFile file = previous.openFiles.get(metadata.fileName());
+        try {
+            if (file == null) {
+                if (openFiles.size() >= maxFileCount) {
+                    throw new IOException("too many table files for the limit of open files (ulimit -n)");
+                }
+                file = TableFile.open(Path.of(metadata.path(), metadata.fileName()), metadata.size(), cache);
+            }
+            openFiles.put(metadata.fileName(), file);
+        } catch (IOException e) {
+            openFailure = e;
+        }
+        return file;
+    }
+
+    /** Returns why a file could not be opened, if one could not. A compaction may have deleted it. */
+    public @Nullable IOException getOpenFailure() {
+        return openFailure;
+    }
+
+    public int getOpenFileCount() {
+        return openFiles.size();
+    }
+
+    public int getRunCount() {
+        return runs.size();
+    }
+
+    /** Run 0 has the newest data. {@code listener} is called whenever the run stops being {@code PENDING}. */
+    public SortedRun openRun(int runNumber, FileQuery query, Runnable listener) {
+        return new RunCursor(runs.get(runNumber), runNumber == runs.size() - 1, query, listener);
+    }
+
+    /** Closes the files that {@code successor} does not have. Lookups that still need them fail. */
+    public void closeFilesExcept(FileTree successor) {
+        openFiles.forEach((name, file) -> {
+            if (!successor.openFiles.containsKey(name)) {
+                file.file().close();
+            }
+        });
+    }
+}
