@@ -23,12 +23,12 @@ public final class WorkerMain {
 
     private static WorkerJob decodeJob(byte[] encoded) {
         TaskJob job = TaskJob.decode(encoded);
-        return (encodedInput, outputDirectory, meter) -> {
+        return new WorkerJob(job.getFileAccess(), (encodedInput, outputDirectory, meter) -> {
             TaskInput input = TaskInput.decode(encodedInput);
             if (!input.runs().isEmpty()) {
                 job.discardSortBuffers();
             }
             return job.runTask(input, outputDirectory, meter).encode();
-        };
+        });
     }
 }

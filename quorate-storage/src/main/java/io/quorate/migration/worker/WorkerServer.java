@@ -81,7 +81,9 @@ public final class WorkerServer {
 
     private WorkerMessage runTask(RunTask task, Throttle throttle) {
         try (WorkMeter meter = throttle.startAdmittedTask()) {
-            return new TaskDone(task.taskId(), getJob(task.job()).runTask(task.input(), task.outputDirectory(), meter));
+            WorkerJob job = getJob(task.job());
+            throttle.setFileAccess(job.fileAccess());
+            return new TaskDone(task.taskId(), job.function().runTask(task.input(), task.outputDirectory(), meter));
         } catch (IOException | RuntimeException e) {
             return new TaskFailed(task.taskId(), e.toString());
         } finally {

@@ -3,12 +3,15 @@ package io.quorate.migration.worker;
 import static io.quorate.testing.Polling.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
+import io.quorate.migration.pacing.PacedFile;
 import io.quorate.migration.pacing.Throttle.WorkMeter;
 import io.quorate.migration.worker.WorkerMessage.Grant;
 import io.quorate.migration.worker.WorkerMessage.Hello;
 import io.quorate.migration.worker.WorkerMessage.Usage;
 import io.quorate.platform.Directories;
+import io.quorate.platform.FileAccess;
 import io.quorate.platform.IoBudget;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -36,9 +39,23 @@ class BuildWorkerTest {
                 case "other-build" -> new MessagePipe(System.in, System.out).writeMessage(new Hello("other"));
                 case "text" -> System.out.println("Error occurred during initialization of VM");
                 case "exit" -> System.exit(3);
-                default -> WorkerServer.serveNode(_ -> TestMain::runTask);
+                default -> WorkerServer.serveNode(_ -> new WorkerJob(FileAccess.DIRECT, TestMain::runTask));
             }
             System.in.readAllBytes();
+        }
+
+        private static boolean hasDirectDescriptor() throws IOException {
+            int directFlag = System.getProperty("os.arch").equals("aarch64") ? 0x10000 : 0x4000;
+            for (Path descriptor : Directories.listChildren(Path.of("/proc/self/fdinfo"))) {
+                // The descriptor of the listing is closed.
+                if (Files.exists(descriptor)) {
+                    String flags = Files.readString(descriptor).replaceAll("(?s).*?flags:\\s+(\\d+).*", "$1");
+                    if ((Integer.parseInt(flags, 8) & directFlag) != 0) {
+                        return true;
+                    }
+                }
+            }
+            return false;
         }
 
         private static byte[] runTask(byte[] input, Path outputDirectory, WorkMeter meter) throws IOException {
@@ -47,6 +64,12 @@ class BuildWorkerTest {
             switch (name) {
                 case "fail" -> throw new IOException("the task has failed");
                 case "crash" -> throw new AssertionError("the task has crashed");
+                case "direct" -> {
+                    try (PacedFile file = meter.createFile(outputDirectory.resolve("empty"))) {
+                        file.sync();
+                        return Boolean.toString(hasDirectDescriptor()).getBytes(UTF_8);
+                    }
+                }
                 case "endless" -> {
                     while (true) {
                         meter.recordEntry(0);
@@ -111,6 +134,15 @@ class BuildWorkerTest {
             assertThat(worker.getStatistics().failureCount()).isZero();
         }
         waitUntil("the worker has exited", () -> Files.notExists(Path.of("/proc", pid)));
+    }
+
+    @Test
+    void bypassesThePageCacheIfTheJobDoes() throws IOException {
+        assumeThat(FileAccess.selectDirectIfSupported(Files.createFile(directory.resolve("probe"))))
+                .isEqualTo(FileAccess.DIRECT);
+        try (BuildWorker worker = createWorker(createCommand("serve"))) {
+            assertThat(runTask(worker, "direct")).isEqualTo("true");
+        }
     }
 
     @Test
