@@ -282,6 +282,18 @@ public final class Store implements AutoCloseable {
         treeRefresher.prepareTrees();
     }
 
+    public long getRowCacheBytes() {
+        return callDatabase(database -> database.getRowCache().getUsedBytes());
+    }
+
+    /** Limits the row cache below its capacity, until a snapshot is installed. */
+    public void setRowCacheLimit(long limitBytes) {
+        callDatabase(database -> {
+            database.getRowCache().setLimit(limitBytes);
+            return limitBytes;
+        });
+    }
+
     /** Returns the size of the files of all tables and ready shadow tables. */
     public long estimateTableBytes() {
         StoreVersion current = retainVersion();

@@ -26,7 +26,7 @@ public record StoreOptions(
         long lookupCacheBytes) {
     private static final long MAX_WRITE_BUFFER_BYTES = 256L << 20;
 
-    /** The kernel frees a killed process's memory before it closes its sockets, so more would delay a failover. */
+    /** The kernel frees a killed process's memory before it closes its sockets, so only a table that does not fit gets more. */
     private static final long MAX_ROW_CACHE_BYTES = 2L << 30;
 
     /** Index blocks need the block cache, so the row cache gets the larger share only of what exceeds this. */
@@ -93,6 +93,19 @@ public record StoreOptions(
     /** Returns the heap that the keys of unflushed writes may use while there are {@link Lookup}s. */
     public long getUnflushedKeyBytes() {
         return writeBufferBytes / 3;
+    }
+
+    public StoreOptions withRowCacheBytes(long newRowCacheBytes) {
+        return new StoreOptions(
+                newRowCacheBytes,
+                blockCacheBytes,
+                writeBufferBytes,
+                backgroundThreadCount,
+                memtableBytes,
+                fileBytes,
+                baseLevelBytes,
+                keyFilterBytes,
+                lookupCacheBytes);
     }
 
     /** For scale models: divides the memtables, files and levels. RocksDB raises a memtable to at least 64 KiB. */

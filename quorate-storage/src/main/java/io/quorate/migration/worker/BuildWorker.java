@@ -26,6 +26,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -99,6 +100,11 @@ public final class BuildWorker implements AutoCloseable {
     /** Returns whether tasks on a table of {@code tableBytes} would now be offered to the worker. */
     public synchronized boolean isAvailableFor(long tableBytes) {
         return tableBytes >= settings.minTableBytes() && !isClosed && dispatcher.isWorkerAvailable(System.nanoTime());
+    }
+
+    /** Returns the id of the worker process, if one is running. */
+    public synchronized OptionalLong findPid() {
+        return process == null ? OptionalLong.empty() : process.findPid();
     }
 
     public synchronized Statistics getStatistics() {

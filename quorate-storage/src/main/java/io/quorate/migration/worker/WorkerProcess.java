@@ -9,9 +9,11 @@ import io.quorate.platform.IoBudget;
 import java.io.EOFException;
 import java.io.IOException;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -84,6 +86,12 @@ final class WorkerProcess {
     void kill() {
         // Process.destroyForcibly also closes the pipes, and so waits for a blocked write.
         var _ = started.thenAccept(worker -> worker.process().toHandle().destroyForcibly());
+    }
+
+    OptionalLong findPid() {
+        return started.state() == Future.State.SUCCESS
+                ? OptionalLong.of(started.resultNow().process().pid())
+                : OptionalLong.empty();
     }
 
     /** Returns what the process does, and the processor time that it has used since the previous call. */
