@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * The validated content of a cluster file. All paths are absolute.
  *
  * @param nodeMemory the memory budget of each node, or null to derive it from the machine
- * @param logRetention the most log that a node keeps for absent members, or null for the default
+ * @param logRetention the most log that a node keeps for absent members and the binary log, or null for the default
+ * @param binlogRetentionHours for how long a node keeps the binary log, as far as it fits
  * @param coordinatorGroup the group whose tables hold the coordinators' state
  */
 public record ClusterConfig(
@@ -22,10 +23,13 @@ public record ClusterConfig(
         MemoryProfile memoryProfile,
         @Nullable ByteSize nodeMemory,
         @Nullable ByteSize logRetention,
+        int binlogRetentionHours,
         String coordinatorGroup,
         List<GroupConfig> groups,
         List<RouterConfig> routers,
         List<CoordinatorConfig> coordinators) {
+    public static final int DEFAULT_BINLOG_RETENTION_HOURS = 24;
+
     public ClusterConfig {
         groups = List.copyOf(groups);
         routers = List.copyOf(routers);
@@ -39,6 +43,7 @@ public record ClusterConfig(
                 memoryProfile,
                 nodeMemory,
                 logRetention,
+                binlogRetentionHours,
                 coordinatorGroup,
                 newGroups,
                 routers,
@@ -52,6 +57,7 @@ public record ClusterConfig(
                 memoryProfile,
                 newNodeMemory,
                 logRetention,
+                binlogRetentionHours,
                 coordinatorGroup,
                 groups,
                 routers,

@@ -72,6 +72,9 @@ public final class ClusterFile {
         if (config.nodeMemory() != null) {
             root.put("node_memory", config.nodeMemory().toString());
         }
+        if (config.binlogRetentionHours() != ClusterConfig.DEFAULT_BINLOG_RETENTION_HOURS) {
+            root.put("binlog_retention_hours", config.binlogRetentionHours());
+        }
         if (config.logRetention() != null) {
             root.put("log_retention", config.logRetention().toString());
         }

@@ -17,6 +17,7 @@ final class ClusterFileParser {
             "memory_profile",
             "node_memory",
             "log_retention",
+            "binlog_retention_hours",
             "coordinator_group",
             "groups",
             "routers",
@@ -68,6 +69,8 @@ final class ClusterFileParser {
                 root.findValue("node_memory", text -> NodeMemory.parseBudget(text, profile))
                         .orElse(null),
                 root.findValue("log_retention", ByteSize::parse).orElse(null),
+                root.findValue("binlog_retention_hours", ClusterFileParser::parseHours)
+                        .orElse(ClusterConfig.DEFAULT_BINLOG_RETENTION_HOURS),
                 coordinatorGroup,
                 groups,
                 root.getItems("routers", ROUTER_KEYS).stream()
@@ -134,6 +137,13 @@ final class ClusterFileParser {
             throw new IllegalArgumentException("'" + text + "', expected a number of seconds or off");
         }
         return text.equals("off") ? Optional.empty() : Optional.of(Integer.valueOf(text));
+    }
+
+    private static int parseHours(String text) {
+        if (!text.matches("\\d{1,5}")) {
+            throw new IllegalArgumentException("'" + text + "', expected a number of hours from 0 to 99999");
+        }
+        return Integer.parseInt(text);
     }
 
     private String parseId(YamlMapping process) {

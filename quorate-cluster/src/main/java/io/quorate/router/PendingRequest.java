@@ -148,8 +148,10 @@ final class PendingRequest {
         highMemoryUsage |= packets.length == 0;
         byte[] received = prependBufferedParts(packets);
         discardBufferedParts();
-        streaming =
-                streaming || received.length > MAX_BUFFERED_BYTES || !responseMemory.tryReserveMemory(received.length);
+        streaming = streaming
+                || (received.length > 0 && Command.isBinlogDump(command.getType()))
+                || received.length > MAX_BUFFERED_BYTES
+                || !responseMemory.tryReserveMemory(received.length);
         bufferedResponse = streaming ? EMPTY : received;
         return streaming ? received : EMPTY;
     }

@@ -73,6 +73,7 @@ class RouterConnectionResetIT {
                 original.memoryProfile(),
                 original.nodeMemory(),
                 original.logRetention(),
+                original.binlogRetentionHours(),
                 original.coordinatorGroup(),
                 List.of(new GroupConfig(RouterClient.GROUP, proxy.listProxiedNodes())),
                 List.of(config),

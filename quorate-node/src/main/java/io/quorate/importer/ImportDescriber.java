@@ -3,10 +3,11 @@ package io.quorate.importer;
 import io.quorate.cluster.admin.importer.ImportStatus;
 import io.quorate.cluster.admin.importer.ImportStatus.State;
 import io.quorate.importer.source.SourceSchema;
+import io.quorate.sql.api.BinaryLog;
 import java.util.Optional;
 
 /** Combines the replicated state of an import with the measurements of its run. Thread-safe. */
-record ImportDescriber(String group, ImportRunner runner) {
+record ImportDescriber(String group, ImportRunner runner, ImportRegistry registry, BinaryLog binaryLog) {
 
     ImportStatus describeImport(StoredImport stored) {
         ImportProgress progress = stored.getProgress();
@@ -37,6 +38,16 @@ record ImportDescriber(String group, ImportRunner runner) {
                 run.flatMap(ImportRun::findLagSeconds).orElse(null),
                 stored.settings().maxRowsPerSecond(),
                 progress.position().gtids(),
+                progress.state() == State.COMPLETED
+                        ? findCompletionGtids(stored.id()).orElse(null)
+                        : null,
                 schema.warnings());
+    }
+
+    private Optional<String> findCompletionGtids(String id) {
+        return registry.findEndIndex(id)
+                .flatMap(index -> binaryLog
+                        .findContents()
+                        .map(log -> log.listExecutedGtids(index).toString()));
     }
 }

@@ -11,12 +11,14 @@ import io.quorate.importer.source.SourceSchema;
 import io.quorate.store.ApplyResult;
 import io.quorate.store.Batch;
 import io.quorate.store.EntryHandler;
+import io.quorate.store.GroupVersion;
 import io.quorate.store.ReadView;
 import io.quorate.store.Store;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,7 @@ final class ImportRegistry implements EntryHandler {
     private static final String SCHEMA_PREFIX = "import-schema/";
     private static final String SETTINGS_PREFIX = "import-settings/";
     private static final String REVISION_PREFIX = "import-progress/";
+    private static final String END_INDEX_PREFIX = "import-end/";
 
     private final Store store;
     private volatile Map<String, StoredImport> imports = Map.of();
@@ -48,6 +51,12 @@ final class ImportRegistry implements EntryHandler {
             throw new OperationException(OperationException.Kind.NOT_FOUND, "import " + id + " does not exist");
         }
         return stored;
+    }
+
+    /** Returns the log index at which a finished import has ended, unless that was before group version 4. */
+    Optional<Long> findEndIndex(String id) {
+        return Optional.ofNullable(store.readMetadata(END_INDEX_PREFIX + id))
+                .map(record -> ImportEntry.decodeRecord(record, Long.class));
     }
 
     @Override
@@ -80,6 +89,9 @@ final class ImportRegistry implements EntryHandler {
         writeRecord(SCHEMA_PREFIX + entry.id(), entry.schema(), batch);
         writeRecord(SETTINGS_PREFIX + entry.id(), result.isFinished() ? result.settings() : entry.settings(), batch);
         writeRecord(REVISION_PREFIX + entry.id(), entry.revision(), batch);
+        if (result.isFinished() && store.getApplier().getGroupVersion().isAtLeast(GroupVersion.V4)) {
+            writeRecord(END_INDEX_PREFIX + entry.id(), index, batch);
+        }
         Map<String, StoredImport> changed = new TreeMap<>(imports);
         changed.put(entry.id(), result);
         publishImports(index, changed);

@@ -20,6 +20,7 @@ import io.quorate.importer.source.SourceUnavailableException;
 import io.quorate.language.stored.ExpressionVersions;
 import io.quorate.schema.DatabaseDefinition;
 import io.quorate.schema.TableDefinition;
+import io.quorate.sql.api.BinaryLog;
 import io.quorate.store.GroupVersion;
 import io.quorate.store.catalog.Catalog;
 import io.quorate.store.catalog.CatalogChange;
@@ -50,12 +51,12 @@ public final class ImportService implements AutoCloseable {
     private final PeriodicTask supervision;
 
     /** Loads the imports of the store. Apply must not have started. */
-    public ImportService(ImportHost host, AdminTokens tokens) {
+    public ImportService(ImportHost host, AdminTokens tokens, BinaryLog binaryLog) {
         this.host = host;
         registry = new ImportRegistry(host.store());
         host.store().getApplier().registerHandler(PayloadKind.IMPORT, registry);
         runner = new ImportRunner(host, registry, new SourceCipher(tokens));
-        describer = new ImportDescriber(host.group(), runner);
+        describer = new ImportDescriber(host.group(), runner, registry, binaryLog);
         supervision = PeriodicTask.start("supervise imports", SUPERVISION_INTERVAL, this::superviseRuns);
     }
 

@@ -25,6 +25,8 @@ import io.quorate.node.account.AccountRegistry;
 import io.quorate.node.admin.AdminService;
 import io.quorate.node.admin.ImportEndpoints;
 import io.quorate.node.admin.RecoveryEndpoints;
+import io.quorate.node.binlog.BinlogService;
+import io.quorate.node.binlog.BinlogSource;
 import io.quorate.node.check.CheckContext;
 import io.quorate.node.check.CheckService;
 import io.quorate.node.check.RewriteDelays;
@@ -65,6 +67,7 @@ import io.quorate.store.KeyspaceMover;
 import io.quorate.store.PreparedSnapshot;
 import io.quorate.store.Store;
 import io.quorate.store.payload.StoreException;
+import io.quorate.transaction.DirectStoreReader;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -110,6 +113,7 @@ public final class Node implements AutoCloseable {
     private final SnapshotServer snapshotServer;
     private final SnapshotInstaller snapshots;
     private final ReplicationDriver driver;
+    private final BinlogService binaryLog;
 
     private Node(NodeOptions options) throws IOException {
         this.options = options;
@@ -168,6 +172,13 @@ public final class Node implements AutoCloseable {
                         this::recordSyncLatency,
                         traffic::recordWrite,
                         this::haltOnFailure));
+        binaryLog = new BinlogService(
+                new BinlogSource(
+                        store,
+                        driver.getCommitService(),
+                        driver::createCommittedReader,
+                        storage.getLogFiles()::getGroupId),
+                Duration.ofHours(options.cluster().binlogRetentionHours()));
     }
 
     /** Returns once the node listens on all of its addresses. */
@@ -190,7 +201,7 @@ public final class Node implements AutoCloseable {
     private void startServices() {
         HttpRoutes routes = new HttpRoutes(options.credentials(), registry);
         AccountRegistry accounts = AccountRegistry.open(store, options.credentials());
-        new AccountEndpoints(accounts, driver.getCommitService()).registerRoutes(routes);
+        new AccountEndpoints(accounts, driver.getCommitService(), store::getGroupVersion).registerRoutes(routes);
 
         // The engine submits DDL to the migration service, which holds the engine's writes once both have started.
         MigrationService migrations = createMigrationService(createdEngine::join);
@@ -218,11 +229,12 @@ public final class Node implements AutoCloseable {
         checks.registerRoutes(routes, registry);
         snapshotServer.setSourceCondition(checks::isSnapshotSource);
         DiskManager disk = new DiskManager(
-                diskMeter, store, driver, new DiskManager.Consumers(diskSpace, snapshotServer, snapshots));
+                diskMeter, store, driver, new DiskManager.Consumers(diskSpace, snapshotServer, snapshots, binaryLog));
         ImportService imports = new ImportService(
                 new ImportHost(
                         options.config().group(), store, driver.getCommitService(), migrations.getImportMigrations()),
-                options.credentials().adminTokens());
+                options.credentials().adminTokens(),
+                binaryLog);
         ImportEndpoints.registerRoutes(routes, driver.getCommitService(), imports);
         driver.getWriteAdmission()
                 .setTableBytesEstimator(
@@ -298,7 +310,8 @@ public final class Node implements AutoCloseable {
 
     private SqlEngine createSqlEngine(DdlService ddlService) {
         CommitService commits = driver.getCommitService();
-        SqlEngine engine = resources.register(new SqlEngine(store, commits, ddlService));
+        SqlEngine engine = resources.register(
+                new SqlEngine(store, new DirectStoreReader(store, () -> null), commits, ddlService, binaryLog));
         driver.getReplica().addStateListener(() -> {
             if (commits.getWritableEpoch() == CommitService.NO_EPOCH) {
                 engine.handleStepDown();
@@ -318,7 +331,8 @@ public final class Node implements AutoCloseable {
                 pacer,
                 traffic,
                 drainMarker,
-                identity::getRelayIdentity);
+                identity::getRelayIdentity,
+                binaryLog);
         SqlListener listener = resources.register(
                 new SqlListener(backend, options.credentials(), options.getSqlThreadCount(), registry));
         listener.bindAddress(options.config().sqlAddress(), options.config().group(), tls);

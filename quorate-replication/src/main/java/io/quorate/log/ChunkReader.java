@@ -36,14 +36,18 @@ final class ChunkReader {
                 : lastIndex;
     }
 
-    /** Stops after the frame that brings the entries to {@code maxBytes}. A file that is reused fails the salt check. */
-    static Chunk readChunk(FileOpener opener, Range range, int maxBytes, FrameListener listener) throws IOException {
+    /** Stops after the frame that brings the entries to {@code maxBytes}, or before one above {@code maxFrameBytes}. A file that is reused fails the salt check. */
+    static Chunk readChunk(FileOpener opener, Range range, int maxBytes, int maxFrameBytes, FrameListener listener)
+            throws IOException {
         Segment segment = range.segment();
         List<LogEntry> chunk = new ArrayList<>();
         long byteCount = 0;
         long offset = range.offset();
         try (SegmentReader reader = new SegmentReader(opener, segment.getPath())) {
             while (range.fromIndex() + chunk.size() <= range.toIndex() && (chunk.isEmpty() || byteCount < maxBytes)) {
+                if (reader.readBodySize(offset) > maxFrameBytes) {
+                    break;
+                }
                 SegmentReader.StoredFrame stored = reader.readFrame(offset, segment.getSalt());
                 if (stored == null) {
                     throw new IOException("invalid log frame: path=%s, offset=%d".formatted(segment.getPath(), offset));

@@ -23,6 +23,15 @@ public final class CommittedLogReader {
         }
     }
 
+    /** The next entry, or one that the reader must pass, exceeds the caller's limit. The position is unchanged. */
+    public static final class EntryTooLargeException extends IOException {
+        private static final long serialVersionUID = 1;
+
+        EntryTooLargeException(long index, int maxEntryBytes) {
+            super("cannot read log index=%d within max_entry_bytes=%d".formatted(index, maxEntryBytes));
+        }
+    }
+
     private final LogFiles files;
     private final LongSupplier readableIndex;
     private long nextIndex;
@@ -34,6 +43,11 @@ public final class CommittedLogReader {
         this.files = files;
         this.readableIndex = readableIndex;
         nextIndex = firstIndex;
+    }
+
+    /** Returns the last index that is trimmed from the log. */
+    public long getBaseIndex() {
+        return files.getBaseIndex();
     }
 
     public long getNextIndex() {
@@ -48,6 +62,11 @@ public final class CommittedLogReader {
      * @throws IOException if a file is unreadable or damaged; the position is then unchanged
      */
     public List<LogEntry> readEntries(long lastIndex, int maxBytes) throws IOException {
+        return readEntries(lastIndex, maxBytes, Integer.MAX_VALUE);
+    }
+
+    /** Like {@link #readEntries(long, int)}, but throws {@link EntryTooLargeException} instead of loading a larger entry. */
+    public List<LogEntry> readEntries(long lastIndex, int maxBytes, int maxEntryBytes) throws IOException {
         // Read before the segments, which therefore reflect every truncation at or below this index.
         long toIndex = Math.min(lastIndex, readableIndex.getAsLong());
         List<Segment> segments = files.getChain().getSegments();
@@ -66,7 +85,11 @@ public final class CommittedLogReader {
                         segment.equals(currentSegment) ? currentOffset : segment.findOffset(nextIndex),
                         nextIndex,
                         ChunkReader.limitToSegment(segments, segmentIndex, toIndex)),
-                maxBytes);
+                maxBytes,
+                maxEntryBytes);
+        if (chunk.entries().isEmpty()) {
+            throw new EntryTooLargeException(nextIndex, maxEntryBytes);
+        }
         currentSegment = segment;
         currentOffset = chunk.nextOffset();
         nextIndex += chunk.entries().size();
@@ -81,9 +104,9 @@ public final class CommittedLogReader {
         }
     }
 
-    private ChunkReader.Chunk readChunk(ChunkReader.Range range, int maxBytes) throws IOException {
+    private ChunkReader.Chunk readChunk(ChunkReader.Range range, int maxBytes, int maxEntryBytes) throws IOException {
         try {
-            return ChunkReader.readChunk(files.getSegmentOpener(), range, maxBytes, (_, _) -> {});
+            return ChunkReader.readChunk(files.getSegmentOpener(), range, maxBytes, maxEntryBytes, (_, _) -> {});
         } catch (IOException | MalformedDataException e) {
             // A segment leaves the chain before its file is reused or deleted.
             if (!files.getChain().getSegments().contains(range.segment())) {

@@ -134,7 +134,7 @@ final class EntryLoader implements AutoCloseable {
         }
         ChunkReader.Range range =
                 new ChunkReader.Range(segment, segment.findOffset(read.fromIndex()), read.fromIndex(), read.toIndex());
-        return ChunkReader.readChunk(opener, range, CHUNK_BYTES, segment::recordFrame)
+        return ChunkReader.readChunk(opener, range, CHUNK_BYTES, Integer.MAX_VALUE, segment::recordFrame)
                 .entries();
     }
 

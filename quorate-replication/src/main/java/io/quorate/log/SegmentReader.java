@@ -46,7 +46,7 @@ final class SegmentReader implements Closeable {
         if (maxBodyBytes < 0) {
             return null;
         }
-        int bodyBytes = window.getInt(loadWindow(offset + FrameCodec.LENGTH_OFFSET));
+        int bodyBytes = readBodySize(offset);
         if (readLong(offset + FrameCodec.SALT_OFFSET) != salt || bodyBytes <= 0 || bodyBytes > maxBodyBytes) {
             return null;
         }
@@ -99,6 +99,13 @@ final class SegmentReader implements Closeable {
             copiedBytes += count;
         }
         return ByteBuffer.wrap(bytes);
+    }
+
+    /** Returns the length field of the frame at {@code offset}, valid or not, or 0 beyond the end of the file. */
+    int readBodySize(long offset) throws IOException {
+        return offset + FrameCodec.PREFIX_BYTES > fileBytes
+                ? 0
+                : window.getInt(loadWindow(offset + FrameCodec.LENGTH_OFFSET));
     }
 
     /** Returns the salt field of the frame at {@code offset}, valid or not, or 0 beyond the end of the file. */

@@ -11,6 +11,7 @@ import io.quorate.store.EntryHandler;
 import io.quorate.store.GroupVersion;
 import io.quorate.store.Store;
 import io.quorate.store.StoreCheckpoint;
+import io.quorate.store.catalog.CatalogTransition;
 import io.quorate.store.payload.PayloadKind;
 import java.util.List;
 import java.util.Optional;
@@ -206,6 +207,11 @@ public final class StoredMigrations implements EntryHandler, MigrationEnvironmen
             applier.replaceTable(plan.target(), autoIncrement);
             builds.finishBuild(stage, applier.getBatch());
         }
+        stateMachine
+                .getMigrations()
+                .findQueueHead(plan.source().id())
+                .ifPresent(migration -> applier.recordCutOver(
+                        new CatalogTransition.CutOver(migration.spec().zone(), plan.autoIncrement())));
         if (plan.hasRule(MigrationPlan.Rule.RESET_AUTO_INCREMENT)) {
             applier.resetAutoIncrement(plan.target().id(), autoIncrement);
         }

@@ -9,6 +9,7 @@ import io.quorate.schema.TableDefinition;
 import io.quorate.store.catalog.Catalog;
 import io.quorate.store.catalog.CatalogChange;
 import io.quorate.store.catalog.CatalogEditor;
+import io.quorate.store.catalog.CatalogTransition;
 import io.quorate.store.payload.Ancestor;
 import io.quorate.store.payload.CatalogEntry;
 import io.quorate.store.payload.CheckEntry;
@@ -49,6 +50,8 @@ public final class Applier {
     private final Batch batch = new Batch();
     private final Map<PayloadKind, EntryHandler> handlers = new EnumMap<>(PayloadKind.class);
     private @Nullable SpilledBatch spilledBatch;
+    private CatalogTransition.@Nullable CutOver currentCutOver;
+    private int currentPayloadBytes;
     private LongConsumer tableGuard = _ -> {};
     private volatile LongConsumer checkListener = _ -> {};
     private volatile ObjLongConsumer<byte[]> checkStateListener = (_, _) -> {};
@@ -128,6 +131,8 @@ public final class Applier {
         PayloadHeader header = PayloadHeader.read(body);
         PayloadKind kind = header.kind();
         Catalog previousCatalog = getCatalog();
+        currentCutOver = null;
+        currentPayloadBytes = payload.length;
         ApplyResult result;
         try {
             result = switch (kind) {
@@ -161,6 +166,7 @@ public final class Applier {
     public void skipEntry(long index) {
         checkIndex(index);
         appliedIndex = index;
+        getBinlogIndex().recordControlEntry(index, getTables().getCommitTime().getMicros(), batch);
     }
 
     private void recordHistory(long index, ApplyResult result, Catalog previousCatalog) {
@@ -170,13 +176,24 @@ public final class Applier {
         if (result instanceof ApplyResult.Rejected) {
             store.getGeneration().history().recordRejection(index, batch);
         } else if (getCatalog().getSchemaVersion() != previousCatalog.getSchemaVersion()) {
-            store.getGeneration().history().recordTransition(index, previousCatalog, getCatalog(), batch);
+            store.getGeneration()
+                    .history()
+                    .recordTransition(index, previousCatalog, getCatalog(), currentCutOver, batch);
         }
     }
 
+    /** A check entry calls this twice. */
     private void advanceIndex(long index, PayloadHeader header) {
-        appliedIndex = index;
-        getTables().getCommitTime().raiseTime(header.commitTimeMicros());
+        if (index > appliedIndex) {
+            appliedIndex = index;
+            LastCommitTime commitTime = getTables().getCommitTime();
+            commitTime.raiseTime(header.commitTimeMicros());
+            getBinlogIndex().recordEntry(index, currentPayloadBytes, commitTime.getMicros(), batch);
+        }
+    }
+
+    private BinlogIndexRecorder getBinlogIndex() {
+        return store.getGeneration().history().getBinlogIndex();
     }
 
     private void checkIndex(long index) {
@@ -188,7 +205,8 @@ public final class Applier {
     private ApplyResult raiseGroupVersion(long index, GroupVersion version) {
         if (!groupVersion.isAtLeast(version)) {
             if (version.isAtLeast(GroupVersion.V4) && !groupVersion.isAtLeast(GroupVersion.V4)) {
-                store.getGeneration().history().startHistory(index, batch);
+                // The entries of a group that has never had a database need no records.
+                store.getGeneration().history().startHistory(getCatalog().getSchemaVersion() == 0 ? 1 : index, batch);
             }
             Generation.writeGroupVersion(version, batch);
             groupVersion = version;
@@ -284,6 +302,11 @@ public final class Applier {
         }
     }
 
+    /** For entry handlers: adds {@code cutOver} to the history of the current entry. */
+    public void recordCutOver(CatalogTransition.CutOver cutOver) {
+        currentCutOver = cutOver;
+    }
+
     /** For entry handlers: returns a keyspace id that has never been used. */
     public long allocateKeyspaceId() {
         return getTables().allocateId(batch);
@@ -355,6 +378,7 @@ public final class Applier {
         getTables().finishCaptures(batch);
         getTables().getCounters().writeChanges(batch);
         getTables().getCommitTime().writeChange(batch);
+        getBinlogIndex().writeChange(batch);
         if (appliedIndex != store.getAppliedIndex()) {
             batch.putMetadata(Database.APPLIED_INDEX_KEY, appliedIndex);
         }

@@ -7,11 +7,13 @@ import io.quorate.schema.DefinitionCodec;
 import io.quorate.store.catalog.Catalog;
 import io.quorate.store.catalog.CatalogTransition;
 import io.quorate.store.catalog.CatalogTransition.TableLayout;
+import io.quorate.store.payload.PayloadHeader;
 import io.quorate.store.payload.RetentionHold;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes and trims the records of the {@link LogHistory} (journal/log-history.md). Every decision depends only on
@@ -31,6 +33,7 @@ final class HistoryRecorder {
     private record RecordedEntry(long index, List<TableLayout> removedTables, long byteCount) {}
 
     private final RetentionHolds holds;
+    private final BinlogIndexRecorder binlogIndex;
     // Invariant: ordered by index. An accepted write precedes the entry that removes its definition, so trimming the
     // oldest entry removes no definition that a later write needs.
     private final Deque<RecordedEntry> entries = new ArrayDeque<>();
@@ -38,6 +41,7 @@ final class HistoryRecorder {
 
     HistoryRecorder(Database database) {
         holds = new RetentionHolds(database);
+        binlogIndex = new BinlogIndexRecorder(database);
         database.listMetadata(HistoryKeys.ENTRY_PREFIX).entrySet().stream()
                 .map(record -> Map.entry(Long.parseLong(record.getKey()), record.getValue()))
                 .sorted(Map.Entry.comparingByKey())
@@ -69,17 +73,24 @@ final class HistoryRecorder {
         return holds.getHolds();
     }
 
+    BinlogIndexRecorder getBinlogIndex() {
+        return binlogIndex;
+    }
+
     /** Begins the history with the entry at {@code index}. */
     void startHistory(long index, Batch batch) {
         batch.putMetadata(HistoryKeys.START_INDEX, index - 1);
+        binlogIndex.startFile(index, PayloadHeader.NO_COMMIT_TIME, batch);
     }
 
     void recordRejection(long index, Batch batch) {
         recordEntry(index, new byte[0], List.of(), 0, batch);
     }
 
-    void recordTransition(long index, Catalog previous, Catalog next, Batch batch) {
-        CatalogTransition transition = CatalogTransition.compareCatalogs(previous, next);
+    void recordTransition(
+            long index, Catalog previous, Catalog next, CatalogTransition.@Nullable CutOver cutOver, Batch batch) {
+        CatalogTransition transition = CatalogTransition.compareCatalogs(previous, next, cutOver);
+        binlogIndex.recordStatementCount(index, transition.countStatements(), batch);
         long definitionBytes = 0;
         for (TableLayout layout : transition.removedTables()) {
             ByteWriter writer = new ByteWriter();

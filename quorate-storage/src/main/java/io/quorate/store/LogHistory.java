@@ -10,6 +10,7 @@ import io.quorate.store.catalog.CatalogTransition.TableLayout;
 import io.quorate.store.payload.Ancestor;
 import io.quorate.store.payload.StoreException;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -70,6 +71,21 @@ public final class LogHistory {
                     .formatted(layout.tableId(), layout.layoutVersion()));
         }
         return record;
+    }
+
+    /** Returns the index of the entry that added {@code layout} to the catalog, if that entry is covered. */
+    public OptionalLong findCreationIndex(TableLayout layout) {
+        return version.listMetadata(HistoryKeys.ENTRY_PREFIX).entrySet().stream()
+                .filter(record -> record.getValue().length > 0
+                        && CatalogTransition.decode(record.getValue())
+                                .addedTables()
+                                .contains(layout))
+                .mapToLong(record -> Long.parseLong(record.getKey()))
+                .findFirst();
+    }
+
+    public BinlogIndex getBinlogIndex() {
+        return new BinlogIndex(version);
     }
 
     /** Returns the stored form of the history and the retention holds, for a comparison between nodes. */

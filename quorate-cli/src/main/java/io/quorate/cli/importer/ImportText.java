@@ -44,6 +44,9 @@ final class ImportText {
         StringJoiner text = new StringJoiner("\n").add(formatProgress(status));
         text.add("database=%s tables=%d source=%s position=%s"
                 .formatted(status.database(), status.tableCount(), status.source(), status.position()));
+        if (status.completionGtids() != null) {
+            text.add("completion_gtids=" + status.completionGtids().replace("\n", ""));
+        }
         status.warnings().forEach(warning -> text.add("warning: " + warning));
         switch (status.state()) {
             case FAILED ->

@@ -111,7 +111,7 @@ public final class UserCommand {
     static final class Add extends PasswordCommand {
         @Option(
                 names = "--role",
-                paramLabel = "reader|writer|admin",
+                paramLabel = "reader|replication|writer|admin",
                 description = "The account's role (default: reader).")
         private AccountRole role = AccountRole.READER;
 

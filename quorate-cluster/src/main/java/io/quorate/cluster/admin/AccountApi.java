@@ -19,6 +19,7 @@ public final class AccountApi {
 
     public enum AccountRole {
         READER,
+        REPLICATION,
         WRITER,
         ADMIN
     }

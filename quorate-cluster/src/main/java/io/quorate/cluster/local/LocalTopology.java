@@ -33,6 +33,7 @@ public record LocalTopology(
                 memoryProfile,
                 null,
                 null,
+                ClusterConfig.DEFAULT_BINLOG_RETENTION_HOURS,
                 groups.getFirst().name(),
                 groups,
                 IntStream.range(0, routerCount).mapToObj(this::createRouter).toList(),

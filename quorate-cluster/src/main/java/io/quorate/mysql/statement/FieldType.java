@@ -3,7 +3,7 @@ package io.quorate.mysql.statement;
 import io.quorate.schema.TypeKind;
 
 /** The type codes of column definitions and prepared statement parameters. */
-final class FieldType {
+public final class FieldType {
     static final int DECIMAL = 0;
     static final int TINY = 1;
     static final int SHORT = 2;
@@ -30,7 +30,7 @@ final class FieldType {
 
     private FieldType() {}
 
-    static int fromKind(TypeKind kind) {
+    public static int fromKind(TypeKind kind) {
         return switch (kind) {
             case TINYINT -> TINY;
             case SMALLINT -> SHORT;

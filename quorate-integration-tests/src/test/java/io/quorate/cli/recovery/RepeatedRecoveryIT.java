@@ -81,6 +81,7 @@ class RepeatedRecoveryIT {
                 config.memoryProfile(),
                 config.nodeMemory(),
                 config.logRetention(),
+                config.binlogRetentionHours(),
                 config.coordinatorGroup(),
                 List.of(groupEditor.apply(config.getGroup(GROUP))),
                 config.routers(),

@@ -12,16 +12,20 @@ import io.quorate.commit.CommitService;
 import io.quorate.language.runtime.Role;
 import io.quorate.mysql.auth.PasswordHash;
 import io.quorate.node.account.AccountRegistry.Operation;
+import io.quorate.store.GroupVersion;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Serves {@link AccountApi} by committing account entries. Its methods block the calling HTTP thread. */
 public final class AccountEndpoints {
     private final AccountRegistry accounts;
     private final CommitService commits;
+    private final Supplier<GroupVersion> groupVersion;
 
-    public AccountEndpoints(AccountRegistry accounts, CommitService commits) {
+    public AccountEndpoints(AccountRegistry accounts, CommitService commits, Supplier<GroupVersion> groupVersion) {
+        this.groupVersion = groupVersion;
         this.accounts = accounts;
         this.commits = commits;
     }
@@ -71,7 +75,12 @@ public final class AccountEndpoints {
             throw OperationException.ofInvalidInput("invalid account: " + e.getMessage());
         }
         byte[] payload = AccountRegistry.encodeEntry(operation, account);
-        awaitOutcome(callback -> commits.submit(commits.getWritableEpoch(), payload, callback));
+        awaitOutcome(callback -> {
+            if (account.role() == Role.REPLICATION) {
+                groupVersion.get().requireAtLeast(GroupVersion.V4, "The role replication");
+            }
+            commits.submit(commits.getWritableEpoch(), payload, callback);
+        });
         return Empty.INSTANCE;
     }
 

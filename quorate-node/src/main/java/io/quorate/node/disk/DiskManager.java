@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.quorate.base.PeriodicTask;
 import io.quorate.cluster.admin.NodeStatus;
 import io.quorate.migration.DiskSpace;
+import io.quorate.node.binlog.BinlogService;
 import io.quorate.node.replica.ReplicationDriver;
 import io.quorate.node.snapshot.SnapshotInstaller;
 import io.quorate.node.snapshot.SnapshotServer;
@@ -48,7 +49,8 @@ public final class DiskManager implements AutoCloseable {
     private static final int DELETION_BURST_DIVISOR = 8;
 
     /** The users of disk space besides the log and client writes.  */
-    public record Consumers(DiskSpace diskSpace, SnapshotServer snapshots, SnapshotInstaller installer) {}
+    public record Consumers(
+            DiskSpace diskSpace, SnapshotServer snapshots, SnapshotInstaller installer, BinlogService binaryLog) {}
 
     private record Measurement(DiskUsage usage, DiskDecision decision, long incomingBytes) {}
 
@@ -101,13 +103,16 @@ public final class DiskManager implements AutoCloseable {
         }
         long appliedBytes = driver.getWriteAdmission().getAppliedBytes();
         policy.setAdmittedBytes(appliedBytes);
-        policy.setHolds(store.getRetentionHolds().values().stream()
-                .map(hold -> new LogHold(hold.index(), hold.maxLogBytes()))
-                .toList());
+
         DiskUsage usage = meter.measureUsage(driver.getRetainedLog());
         if (usage.tableSpace().isBelow(Threshold.RETENTION)) {
             usage = usage.withCompactionBytes(store.measureCompactionBytes());
         }
+        policy.setHolds(Stream.concat(
+                        store.getRetentionHolds().values().stream()
+                                .map(hold -> new LogHold(hold.index(), hold.maxLogBytes())),
+                        consumers.binaryLog().createHold(usage).stream())
+                .toList());
         DiskDecision decision = policy.makeDecision(status, usage, nowMillis);
 
         driver.getWriteAdmission()

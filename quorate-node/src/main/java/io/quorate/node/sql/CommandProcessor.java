@@ -10,9 +10,12 @@ import io.quorate.mysql.Packet;
 import io.quorate.mysql.PayloadReader;
 import io.quorate.mysql.server.MemoryPool;
 import io.quorate.mysql.statement.StatementScanner;
+import io.quorate.node.binlog.BinlogService;
+import io.quorate.node.binlog.DumpRequest;
 import io.quorate.schema.CharacterSet;
 import io.quorate.schema.SqlQuoting;
 import io.quorate.schema.value.Text;
+import io.quorate.sql.api.BinaryLog;
 import io.quorate.sql.api.PreparedStatement;
 import io.quorate.sql.api.ResultSink;
 import io.quorate.sql.api.Session;
@@ -46,6 +49,7 @@ final class CommandProcessor {
     private final ListenerStatistics statistics;
     private final StatementRegistry statements;
     private final MemoryPool requestMemory;
+    private final BinlogService binaryLog;
     private boolean multiStatements;
 
     CommandProcessor(
@@ -58,6 +62,7 @@ final class CommandProcessor {
         this.response = response;
         this.recorder = recorder;
         statistics = context.statistics();
+        binaryLog = context.backend().binaryLog();
         requestMemory = context.limits().getRequestMemory();
         statements = new StatementRegistry(recorder, requestMemory);
         multiStatements = Capabilities.hasFlag(capabilities, Capabilities.MULTI_STATEMENTS);
@@ -74,6 +79,7 @@ final class CommandProcessor {
             switch (command.getType()) {
                 case Command.QUERY -> executeQuery(command.payload(), Math.max(statementOffset, 1), interceptor);
                 case Command.STMT_EXECUTE -> executePrepared(command.readBody(), interceptor);
+                case Command.BINLOG_DUMP, Command.BINLOG_DUMP_GTID -> dumpBinaryLog(command);
                 default -> executeControlCommand(command.getType(), command.readBody());
             }
         } catch (SqlException e) {
@@ -114,6 +120,10 @@ final class CommandProcessor {
     private void executeControlCommand(int type, PayloadReader body) {
         switch (type) {
             case Command.PING -> completeControlCommand();
+            case Command.REGISTER_REPLICA -> {
+                BinaryLog.checkAccess(session.getRole());
+                completeControlCommand();
+            }
             case Command.STATISTICS -> response.sendText(statistics.formatSummary());
             case Command.FIELD_LIST -> listFields(body.readTerminatedString());
             case Command.STMT_FETCH ->
@@ -150,6 +160,14 @@ final class CommandProcessor {
             }
             default -> throw new SqlException(ErrorCode.UNKNOWN_COMMAND, "Unknown command: code=" + type);
         }
+    }
+
+    private void dumpBinaryLog(Packet command) {
+        BinaryLog.checkAccess(session.getRole());
+        binaryLog.startStream(
+                DumpRequest.decode(command, session.listUserVariables()),
+                response.createDumpTarget(),
+                command.nextSequenceId());
     }
 
     private void useDatabase(String database) {

@@ -11,6 +11,7 @@ import io.quorate.mysql.Responses;
 import io.quorate.mysql.ServerStatus;
 import io.quorate.mysql.statement.ColumnDefinition;
 import io.quorate.mysql.statement.ResultSetEncoder;
+import io.quorate.node.binlog.DumpTarget;
 import io.quorate.sql.api.PreparedStatement;
 import io.quorate.sql.api.ResultColumn;
 import io.quorate.sql.api.ResultSink;
@@ -72,6 +73,10 @@ final class ResponseWriter {
     /** Returns the sink of COM_STMT_EXECUTE. Rows go to the statement's cursor if it has one. */
     ResultSink createBinarySink(ServerStatement statement) {
         return new Sink(statement);
+    }
+
+    DumpTarget createDumpTarget() {
+        return new BinlogResponse(this, target, channel);
     }
 
     void sendOk(UpdateResult result) {
@@ -156,7 +161,7 @@ final class ResponseWriter {
                 new ResponseTarget.Completion(out.drainBytes(), out.getSequenceId(), followingOffset, error));
     }
 
-    private static SqlException createClosedError() {
+    static SqlException createClosedError() {
         return new SqlException(ErrorCode.QUERY_INTERRUPTED, "The connection was closed");
     }
 

@@ -19,6 +19,7 @@ import io.quorate.mysql.server.Handshake;
 import io.quorate.mysql.server.ListenerLimits;
 import io.quorate.node.account.AccountRegistry;
 import io.quorate.node.account.Authenticator;
+import io.quorate.node.binlog.BinlogService;
 import io.quorate.node.metrics.TrafficMonitor;
 import io.quorate.node.replica.DrainMarker;
 import io.quorate.node.replica.Replica;
@@ -44,7 +45,8 @@ public final class SqlListener implements AutoCloseable {
             Pacer pacer,
             TrafficMonitor traffic,
             DrainMarker drainMarker,
-            Supplier<RelayMessage.NodeIdentity> identity) {}
+            Supplier<RelayMessage.NodeIdentity> identity,
+            BinlogService binaryLog) {}
 
     private final ListenerContext context;
     private final NodeStatePublisher publisher;

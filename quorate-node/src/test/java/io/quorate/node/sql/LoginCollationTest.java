@@ -49,7 +49,7 @@ class LoginCollationTest {
     }
 
     private Session openSession(int collationId) {
-        var backend = new SqlListener.Backend(engine.getEngine(), null, null, null, null, null, null, null, null);
+        var backend = new SqlListener.Backend(engine.getEngine(), null, null, null, null, null, null, null, null, null);
         return new ListenerContext(backend, null, null, null, null, null, null)
                 .openSession(
                         new Login(1, "admin", "localhost", "", 0, collationId), Role.ADMIN, Runnable::run, () -> {});

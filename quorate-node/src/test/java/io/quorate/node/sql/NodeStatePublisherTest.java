@@ -42,7 +42,8 @@ class NodeStatePublisherTest {
                     null,
                     null,
                     new DrainMarker(directory),
-                    () -> null);
+                    () -> null,
+                    null);
             AtomicInteger resetCount = new AtomicInteger();
             EmbeddedChannel channel = new EmbeddedChannel();
 

@@ -102,7 +102,8 @@ class RelaySessionTest {
                 new Pacer(),
                 new TrafficMonitor(registry),
                 null,
-                () -> new RelayMessage.NodeIdentity(GROUP, 1, null));
+                () -> new RelayMessage.NodeIdentity(GROUP, 1, null),
+                null);
         authenticator = new Authenticator(accounts::findAccount, System::nanoTime);
         ListenerContext context = new ListenerContext(
                 backend,

@@ -32,6 +32,7 @@ final class FunctionRegistry {
         TemporalFunctions.registerAll(this);
         Intervals.registerAll(this);
         SessionFunctions.registerAll(this);
+        GtidFunctions.registerAll(this);
     }
 
     static Definition getDefinition(Node.Call call) {

@@ -1,11 +1,17 @@
 package io.quorate.language.runtime;
 
-/** The privileges of an account. Each role includes the preceding ones. */
+/** The privileges of an account. Constant names are persisted. */
 public enum Role {
     /** Reads without row locks. */
     READER,
-    /** Also changes and locks rows. */
+    /** Also reads the binary log, and takes the read locks of a snapshot. Needs group version 4. */
+    REPLICATION,
+    /** Reads, changes and locks rows. */
     WRITER,
-    /** Also runs DDL and kills the sessions of other accounts. */
-    ADMIN
+    /** Has every privilege, such as running DDL and killing the sessions of other accounts. */
+    ADMIN;
+
+    public boolean includes(Role other) {
+        return this == other || this == ADMIN || other == READER;
+    }
 }

@@ -3,11 +3,13 @@ package io.quorate.sql.api;
 import io.quorate.base.SqlException;
 import io.quorate.commit.CommitTag;
 import io.quorate.language.parse.LexicalMode;
+import io.quorate.language.runtime.Role;
 import io.quorate.schema.CharacterSet;
 import io.quorate.schema.Collation;
 import io.quorate.store.payload.SessionResult;
 import java.time.Duration;
 import java.time.ZoneId;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,11 @@ public interface Session extends AutoCloseable {
     PreparedStatement restoreStatement(PreparedStatement.Source source, int parameterCount);
 
     LexicalMode getLexicalMode();
+
+    Role getRole();
+
+    /** Returns the user variables that are not NULL, by lower-case name. */
+    Map<String, Object> listUserVariables();
 
     void useDatabase(String database);
 

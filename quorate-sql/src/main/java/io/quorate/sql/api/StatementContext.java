@@ -87,6 +87,11 @@ public interface StatementContext {
     /** Returns the system variables as SHOW VARIABLES prints them. */
     SortedMap<String, String> listSystemVariables(boolean global);
 
+    BinaryLog getBinaryLog();
+
+    /** Returns the log index of the transaction's consistent snapshot, or without one the latest that a read would see. */
+    long getBinlogIndex();
+
     /** Returns the user variables that are not NULL. */
     Map<String, Object> listUserVariables();
 

@@ -80,6 +80,12 @@ public final class DefinitionFormatter {
                 column, expression -> PortableExpression.formatText(expression, List.of()), tableCollation, zone);
     }
 
+    /** Like the other overload, for a column of {@code table} whose expression may read the other columns. */
+    public static String formatColumn(Column column, TableDefinition table, Collation tableCollation, ZoneId zone) {
+        return formatColumn(
+                column, expression -> PortableExpression.formatText(expression, table.columns()), tableCollation, zone);
+    }
+
     private static String formatColumn(
             Column column,
             Function<StoredExpression, String> expressionFormatter,
@@ -160,6 +166,10 @@ public final class DefinitionFormatter {
                 + columns
                 + formatComment(" COMMENT ", index.comment())
                 + (index.visible() ? "" : " /*!80000 INVISIBLE */");
+    }
+
+    public static String formatCheck(TableDefinition table, CheckConstraint check) {
+        return formatCheck(check, expression -> PortableExpression.formatText(expression, table.columns()));
     }
 
     private static String formatCheck(CheckConstraint check, Function<StoredExpression, String> expressionFormatter) {

@@ -48,9 +48,10 @@ final class ShowExecutor {
             SCOPED_SUBJECTS,
             "LOCAL",
             SCOPED_SUBJECTS);
-    private static final Set<String> UNFILTERED_SUBJECTS = Set.of("CREATE", "ENGINES", "GRANTS", "PROCESSLIST");
+    private static final Set<String> UNFILTERED_SUBJECTS =
+            Set.of("BINARY", "CREATE", "ENGINES", "GRANTS", "PROCESSLIST");
     private static final Set<String> UNSUPPORTED_SUBJECTS = ReservedWords.splitWords("""
-            BINARY BINLOG COUNT ENGINE EXTENDED OPEN PARSE_TREE PLUGINS PRIVILEGES PROFILE PROFILES RELAYLOG REPLICA
+            BINLOG COUNT ENGINE EXTENDED OPEN PARSE_TREE PLUGINS PRIVILEGES PROFILE PROFILES RELAYLOG REPLICA
             REPLICAS""");
 
     private final TokenCursor cursor;
@@ -146,6 +147,7 @@ final class ShowExecutor {
                 yield () -> projectRows("routine_status", List.of());
             }
             case "CREATE" -> cursor.acceptAny("DATABASE", "SCHEMA") ? readCreateDatabase() : readCreateTable();
+            case "BINARY" -> readBinaryLog();
             case "GRANTS" -> readGrants();
             case "MIGRATIONS" -> ddlService::listMigrations;
             default -> throw cursor.createSyntaxError(subject);
@@ -181,6 +183,15 @@ final class ShowExecutor {
         return createSingleRow(List.of("Table", "Create Table"), table.name(), statement);
     }
 
+    private Supplier<RowSet> readBinaryLog() {
+        BinlogStatements statements = new BinlogStatements(context);
+        if (cursor.acceptKeywords("LOGS")) {
+            return statements::showFiles;
+        }
+        cursor.expectKeywords("LOG", "STATUS");
+        return statements::showStatus;
+    }
+
     private Supplier<RowSet> readGrants() {
         if (cursor.acceptKeywords("FOR", "CURRENT_USER")) {
             cursor.acceptKeywords("(", ")");
@@ -192,6 +203,7 @@ final class ShowExecutor {
     private RowSet showGrants() {
         String privileges = switch (context.getOptions().role()) {
             case READER -> "SELECT";
+            case REPLICATION -> "SELECT, RELOAD, SHOW DATABASES, LOCK TABLES, REPLICATION SLAVE, REPLICATION CLIENT";
             case WRITER -> "SELECT, INSERT, UPDATE, DELETE, LOCK TABLES";
             case ADMIN -> "ALL PRIVILEGES";
         };

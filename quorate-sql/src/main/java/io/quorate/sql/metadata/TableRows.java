@@ -62,7 +62,7 @@ record TableRows(TableDefinition table) {
                         .set("IS_NULLABLE", column.nullable() ? "YES" : "NO")
                         .set("COLUMN_KEY", describeKeyMembership(column))
                         .set("EXTRA", describeExtra(column))
-                        .set("PRIVILEGES", role == Role.READER ? "select" : "select,insert,update,references")
+                        .set("PRIVILEGES", role.includes(Role.WRITER) ? "select,insert,update,references" : "select")
                         .set("COLUMN_COMMENT", column.comment())
                         .set(
                                 "GENERATION_EXPRESSION",

@@ -8,6 +8,7 @@ import io.quorate.language.runtime.SessionOptions;
 import io.quorate.language.runtime.SqlLimits;
 import io.quorate.language.runtime.WorkerSlots;
 import io.quorate.schema.TableDefinition;
+import io.quorate.sql.api.BinaryLog;
 import io.quorate.sql.api.DdlService;
 import io.quorate.sql.api.Session;
 import io.quorate.sql.ddl.DdlExecutor;
@@ -36,6 +37,7 @@ public final class EngineServices {
     final StoreReader storeReader;
     final CommitService commitService;
     final DdlExecutor ddl;
+    final BinaryLog binaryLog;
     final MetadataService metadata;
     final StatementCache statements = new StatementCache(SqlLimits.MAX_PREPARED_STATEMENT_BYTES);
     final StatementResolver resolver = new StatementResolver(statements);
@@ -54,7 +56,13 @@ public final class EngineServices {
     private final TransactionDrain drain = new TransactionDrain(sessions.values());
     private final TransactionManager transactions;
 
-    public EngineServices(Store store, StoreReader storeReader, CommitService commitService, DdlService ddlService) {
+    public EngineServices(
+            Store store,
+            StoreReader storeReader,
+            CommitService commitService,
+            DdlService ddlService,
+            BinaryLog binaryLog) {
+        this.binaryLog = binaryLog;
         this.storeReader = storeReader;
         this.store = store;
         this.commitService = commitService;

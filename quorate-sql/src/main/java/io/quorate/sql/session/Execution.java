@@ -20,6 +20,7 @@ import io.quorate.language.runtime.StatementMemory;
 import io.quorate.language.syntax.Node;
 import io.quorate.language.syntax.Statement;
 import io.quorate.schema.TableDefinition;
+import io.quorate.sql.api.BinaryLog;
 import io.quorate.sql.api.PreparedStatement;
 import io.quorate.sql.api.ResultColumn;
 import io.quorate.sql.api.SchemaLock;
@@ -454,6 +455,16 @@ final class Execution implements ExecutionContext, StatementContext {
                 .forEach(name -> variables.put(
                         name, SystemVariables.formatValue(name, effects.getSystemVariable(name, global))));
         return variables;
+    }
+
+    @Override
+    public BinaryLog getBinaryLog() {
+        return session.services.binaryLog;
+    }
+
+    @Override
+    public long getBinlogIndex() {
+        return session.getBinlogIndex();
     }
 
     @Override

@@ -7,6 +7,7 @@ import io.quorate.transaction.Transaction;
 import io.quorate.transaction.TransactionManager;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** An import does not wait for read locks, so their holder reads one snapshot of each imported database. */
@@ -46,6 +47,12 @@ final class ImportSnapshots {
         while (!tryOpenSnapshot(database)) {
             ImportedRows.awaitWholeTransactions(store, database, requester);
         }
+    }
+
+    /** Returns the log indexes of the open snapshots. */
+    LongStream listIndexes() {
+        return snapshotsByDatabase.values().stream()
+                .mapToLong(snapshot -> snapshot.openSnapshot().getAppliedIndex());
     }
 
     void closeSnapshots() {

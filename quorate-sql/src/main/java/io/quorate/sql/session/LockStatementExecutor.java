@@ -38,7 +38,9 @@ record LockStatementExecutor(StatementRunner runner, Execution execution) {
             lockSnapshot(locks);
             return;
         }
-        session.checkRole(Role.WRITER, "LOCK TABLES on the primary");
+        if (!statement.writeTables().isEmpty() || session.options.role() != Role.REPLICATION) {
+            session.checkRole(Role.WRITER, "LOCK TABLES on the primary");
+        }
         if (!statement.writeTables().isEmpty()) {
             held.checkNoGlobalLock();
         }
@@ -84,7 +86,7 @@ record LockStatementExecutor(StatementRunner runner, Execution execution) {
             if (session.isReplicaSession()) {
                 throw createReplicaError("FLUSH TABLES WITH READ LOCK");
             }
-            session.checkRole(Role.ADMIN, "FLUSH TABLES WITH READ LOCK");
+            session.checkRole(Role.REPLICATION, "FLUSH TABLES WITH READ LOCK");
             execution.control.requireWorker();
         }
         commitTransaction();

@@ -126,7 +126,12 @@ final class SessionEffects implements SessionAccess {
             case "collation_database" -> Text.of(getDatabaseCollation().getSqlName());
             case "character_set_database" ->
                 Text.of(getDatabaseCollation().getCharacterSet().getSqlName());
-            default -> (global ? SessionSettings.DEFAULTS : session.state.getSettings()).getValue(name);
+            default -> {
+                Object value = BinlogVariables.findValue(name, session, control);
+                yield value != null
+                        ? value
+                        : (global ? SessionSettings.DEFAULTS : session.state.getSettings()).getValue(name);
+            }
         };
     }
 

@@ -19,10 +19,12 @@ import io.quorate.transaction.Transaction;
 import io.quorate.transaction.TransactionManager;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The transaction boundaries and savepoints of one session. */
@@ -58,6 +60,9 @@ final class SessionTransactions {
     private boolean multiStatement;
 
     private boolean hasUsedTable;
+
+    /** The transaction, if it began WITH CONSISTENT SNAPSHOT. */
+    private @Nullable Transaction consistentTransaction;
 
     /** Completes once the last multi-statement transaction on a primary has its outcome. */
     private volatile CompletableFuture<Boolean> transactionEnd = CompletableFuture.completedFuture(true);
@@ -159,6 +164,22 @@ final class SessionTransactions {
 
     boolean hasUsedTable() {
         return hasUsedTable;
+    }
+
+    void openConsistentSnapshot(Transaction begun) {
+        begun.openSnapshot();
+        consistentTransaction = begun;
+    }
+
+    /** The snapshot of an imported database can be older. The global read lock has then stopped all other changes since. */
+    OptionalLong findConsistentSnapshotIndex() {
+        Transaction consistent = consistentTransaction != null ? consistentTransaction : locks.getSnapshot();
+        return LongStream.concat(
+                        importSnapshots.listIndexes(),
+                        consistent != null && consistent.hasSnapshot()
+                                ? LongStream.of(consistent.openSnapshot().getAppliedIndex())
+                                : LongStream.empty())
+                .min();
     }
 
     /** Takes the snapshot of an open transaction after a confirmed read of the data dictionary. */
@@ -379,6 +400,7 @@ final class SessionTransactions {
             clearNextCharacteristics();
         }
         transaction = null;
+        consistentTransaction = null;
         multiStatement = false;
         hasUsedTable = false;
         savepoints.clear();

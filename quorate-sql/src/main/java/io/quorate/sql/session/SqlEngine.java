@@ -4,6 +4,7 @@ import io.quorate.commit.CommitService;
 import io.quorate.commit.CommitTag;
 import io.quorate.language.runtime.SessionOptions;
 import io.quorate.schema.TableDefinition;
+import io.quorate.sql.api.BinaryLog;
 import io.quorate.sql.api.DdlService;
 import io.quorate.sql.api.Session;
 import io.quorate.store.Store;
@@ -30,7 +31,16 @@ public final class SqlEngine implements AutoCloseable {
     }
 
     public SqlEngine(Store store, StoreReader storeReader, CommitService commitService, DdlService ddlService) {
-        services = new EngineServices(store, storeReader, commitService, ddlService);
+        this(store, storeReader, commitService, ddlService, BinaryLog.NONE);
+    }
+
+    public SqlEngine(
+            Store store,
+            StoreReader storeReader,
+            CommitService commitService,
+            DdlService ddlService,
+            BinaryLog binaryLog) {
+        services = new EngineServices(store, storeReader, commitService, ddlService, binaryLog);
         this.ddlService = ddlService;
     }
 

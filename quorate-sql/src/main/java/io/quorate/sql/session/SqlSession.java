@@ -21,6 +21,7 @@ import io.quorate.transaction.AbortedWriter;
 import java.time.Duration;
 import java.time.ZoneId;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -210,7 +211,7 @@ final class SqlSession implements Session {
 
     /** Throws unless the account has {@code role}; {@code operation} names the statement in the error. */
     void checkRole(Role role, String operation) {
-        if (options.role().compareTo(role) < 0) {
+        if (!options.role().includes(role)) {
             throw new SqlException(
                     ErrorCode.TABLE_ACCESS_DENIED,
                     "%s denied to user '%s'@'%s': it needs the %s role"
@@ -229,6 +230,21 @@ final class SqlSession implements Session {
             options.closeConnection().run();
         }
         return lost;
+    }
+
+    /** Returns the log index that the position of the binary log refers to: that of a consistent snapshot, or the latest. */
+    long getBinlogIndex() {
+        return transactions.findConsistentSnapshotIndex().orElseGet(services.commitService::getVisibleIndex);
+    }
+
+    @Override
+    public Role getRole() {
+        return options.role();
+    }
+
+    @Override
+    public Map<String, Object> listUserVariables() {
+        return state.listUserVariables();
     }
 
     boolean mayControl(SqlSession other) {

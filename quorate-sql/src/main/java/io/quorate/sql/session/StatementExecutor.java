@@ -148,7 +148,7 @@ final class StatementExecutor {
         transactions.unlockTables();
         Transaction transaction = transactions.beginTransaction(true, begin.readOnly());
         if (begin.consistentSnapshot()) {
-            transaction.openSnapshot();
+            transactions.openConsistentSnapshot(transaction);
         }
     }
 

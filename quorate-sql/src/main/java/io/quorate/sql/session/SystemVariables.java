@@ -113,6 +113,9 @@ final class SystemVariables {
         defineVariables(1L, createIntegerParser(1, 65_535), "auto_increment_increment", "auto_increment_offset");
         defineVariables((long) Arithmetic.DIVISION_SCALE_INCREMENT, fixed, "div_precision_increment");
         defineVariables("InnoDB", fixed, "default_storage_engine");
+        defineVariables("ROW", fixed, "binlog_format");
+        defineVariables("FULL", fixed, "binlog_row_image");
+        defineVariables("", fixed, "binlog_row_value_options");
         defineVariables("en_US", fixed, "lc_time_names", "lc_messages");
         defineVariables("NONE", fixed, "terminology_use_previous");
         defineVariables("utf8mb4", fixed, "character_set_server", "character_set_database");
@@ -126,6 +129,10 @@ final class SystemVariables {
         defineVariables("Quorate", readOnly, "version_comment");
         defineVariables("", readOnly, "license", "init_connect", "gtid_executed", "gtid_purged");
         defineVariables("OFF", readOnly, "gtid_mode");
+        defineVariables("", readOnly, "server_uuid");
+        defineVariables(0L, readOnly, "server_id", "binlog_expire_logs_seconds");
+        defineVariables("FULL", readOnly, "binlog_row_metadata");
+        defineVariables("CRC32", readOnly, "binlog_checksum");
         // Flyway then creates its history table without CREATE TABLE ... SELECT.
         defineVariables("ON", readOnly, "enforce_gtid_consistency");
         defineVariables("UTC", readOnly, "system_time_zone");

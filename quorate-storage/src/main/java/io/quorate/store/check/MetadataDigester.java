@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.quorate.base.ByteWriter;
 import io.quorate.schema.DefinitionCodec;
+import io.quorate.store.BinlogIndex;
 import io.quorate.store.ReadView;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +38,7 @@ public final class MetadataDigester {
         EntryDigest digest = addRecords(
                 addRecords(EntryDigest.EMPTY, records), view.getHistory().listRecords());
         digest = addRecords(digest, view.listMetadata(EVENT_PREFIX));
+        digest = addRecords(digest, view.listMetadata(BinlogIndex.KEY_PREFIX));
         List<Long> keyHashes = detailed
                 ? records.keySet().stream()
                         .map(key -> EntryDigest.hashBytes(key.getBytes(UTF_8)))

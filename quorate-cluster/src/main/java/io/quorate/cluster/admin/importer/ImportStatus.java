@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param waitReason why it makes no progress at present
  * @param progress the finished fraction of the current state, to which {@code etaSeconds} refers too
  * @param position the GTID set of the source's transactions that are applied
+ * @param completionGtids the group's own GTID set at the completion, from which the former source can replicate
  */
 public record ImportStatus(
         String id,
@@ -28,6 +29,7 @@ public record ImportStatus(
         @Nullable Double lagSeconds,
         long maxRowsPerSecond,
         String position,
+        @Nullable String completionGtids,
         List<String> warnings) {
 
     /** An import takes the states up to {@link #COMPLETED} in order. Constant names are persisted. */

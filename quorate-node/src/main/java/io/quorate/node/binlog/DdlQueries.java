@@ -1,0 +1,101 @@
+package io.quorate.node.binlog;
+
+import static io.quorate.schema.SqlQuoting.quoteIdentifier;
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
+
+import io.quorate.node.changes.SchemaChange;
+import io.quorate.schema.Collation;
+import io.quorate.schema.DatabaseDefinition;
+import io.quorate.schema.TableDefinition;
+import io.quorate.sql.metadata.DefinitionFormatter;
+import io.quorate.store.catalog.CatalogChange;
+import io.quorate.transaction.InternalDatabase;
+import java.time.ZoneOffset;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.StringJoiner;
+import java.util.stream.Stream;
+
+/** Derives the statements that repeat a change of the catalog on MySQL. */
+final class DdlQueries {
+    private DdlQueries() {}
+
+    /** Returns at most {@link CatalogTransition#countStatements} statements, and none for what clients do not see. */
+    static List<Query> listQueries(SchemaChange change) {
+        Stream<Query> queries;
+        if (change.steps().isEmpty()) {
+            queries = AlterQuery.findQuery(change).stream();
+        } else {
+            queries = switch (change.steps().getFirst()) {
+                case CatalogChange.DropDatabase(String name) ->
+                    Stream.of(createDatabaseQuery("DROP DATABASE " + quoteIdentifier(name), name));
+                case CatalogChange.DropTable _ -> Stream.of(describeRemoval("DROP TABLE ", change));
+                case CatalogChange.TruncateTable _ -> Stream.of(describeRemoval("TRUNCATE TABLE ", change));
+                case CatalogChange.RenameTable _ -> Stream.of(describeRenames(change));
+                case CatalogChange.CreateDatabase _, CatalogChange.AlterDatabase _, CatalogChange.CreateTable _ ->
+                    Stream.concat(
+                            change.transition().addedDatabases().stream()
+                                    .map(database -> describeDatabase(database, change)),
+                            change.addedTables().stream().map(table -> describeCreation(table, change)));
+            };
+        }
+        return queries.filter(query -> !query.database().equals(InternalDatabase.NAME))
+                .toList();
+    }
+
+    static String formatName(TableDefinition table) {
+        return quoteIdentifier(table.database()) + "." + quoteIdentifier(table.name());
+    }
+
+    static String formatCollation(Collation collation) {
+        return "DEFAULT CHARACTER SET %s COLLATE %s"
+                .formatted(collation.getCharacterSet().getSqlName(), collation.getSqlName());
+    }
+
+    private static Query createDatabaseQuery(String text, String database) {
+        return new Query(text, database, false, ZoneOffset.UTC, null);
+    }
+
+    private static Query describeDatabase(DatabaseDefinition database, SchemaChange change) {
+        String verb = change.transition().removedDatabases().isEmpty() ? "CREATE" : "ALTER";
+        return createDatabaseQuery(
+                "%s DATABASE %s %s"
+                        .formatted(verb, quoteIdentifier(database.name()), formatCollation(database.collation())),
+                database.name());
+    }
+
+    private static Query describeCreation(TableDefinition table, SchemaChange change) {
+        long autoIncrement = change.steps().stream()
+                .mapToLong(step -> step instanceof CatalogChange.CreateTable create
+                                && create.table().hasName(table.database(), table.name())
+                        ? create.autoIncrement()
+                        : 0)
+                .sum();
+        return new Query(
+                DefinitionFormatter.formatTable(table, autoIncrement == 0 ? 1 : autoIncrement, ZoneOffset.UTC),
+                table.database());
+    }
+
+    private static Query describeRemoval(String command, SchemaChange change) {
+        return new Query(
+                change.removedTables().stream().map(DdlQueries::formatName).collect(joining(", ", command, "")),
+                change.removedTables().getFirst().database());
+    }
+
+    /** Keeps the steps, because an exchange of names needs its intermediate one. */
+    private static Query describeRenames(SchemaChange change) {
+        Map<Long, TableDefinition> tables = new HashMap<>();
+        change.removedTables().forEach(table -> tables.put(table.id(), table));
+        StringJoiner text = new StringJoiner(", ", "RENAME TABLE ", "");
+        for (CatalogChange step : change.steps()) {
+            CatalogChange.RenameTable rename = (CatalogChange.RenameTable) step;
+            TableDefinition source = requireNonNull(tables.get(rename.tableId()));
+            TableDefinition target = source.withName(rename.database(), rename.name());
+            tables.put(rename.tableId(), target);
+            text.add(formatName(source) + " TO " + formatName(target));
+        }
+        return new Query(text.toString(), change.removedTables().getFirst().database());
+    }
+}

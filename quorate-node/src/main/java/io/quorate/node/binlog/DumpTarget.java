@@ -1,0 +1,19 @@
+package io.quorate.node.binlog;
+
+import io.quorate.base.SqlException;
+import org.jspecify.annotations.Nullable;
+
+/** The connection of a client that reads the binary log. Its stream's thread calls these methods. */
+public interface DumpTarget {
+    boolean isOpen();
+
+    /** Returns once {@code packets} have entered the socket, or throws {@code SqlException} if it is closed. */
+    void sendPackets(byte[] packets);
+
+    /**
+     * Ends the command.
+     *
+     * @param error null at the end of the log; error 1290 if the client should continue on another node
+     */
+    void finishStream(int nextSequenceId, @Nullable SqlException error);
+}

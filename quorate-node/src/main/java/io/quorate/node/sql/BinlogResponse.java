@@ -1,0 +1,46 @@
+package io.quorate.node.sql;
+
+import io.netty.channel.Channel;
+import io.quorate.base.ErrorCode;
+import io.quorate.base.SqlException;
+import io.quorate.node.binlog.DumpTarget;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Passes a stream of the binary log to the client of one session, or to its router. */
+record BinlogResponse(ResponseWriter response, ResponseTarget target, Channel channel) implements DumpTarget {
+    @Override
+    public boolean isOpen() {
+        return channel.isActive();
+    }
+
+    @Override
+    public void sendPackets(byte[] packets) {
+        for (int offset = 0; offset < packets.length; offset += ResponseWriter.PART_BYTES) {
+            byte[] part =
+                    Arrays.copyOfRange(packets, offset, Math.min(packets.length, offset + ResponseWriter.PART_BYTES));
+            if (!target.sendPart(part, offset == 0).awaitUninterruptibly().isSuccess()) {
+                throw ResponseWriter.createClosedError();
+            }
+        }
+    }
+
+    @Override
+    public void finishStream(int nextSequenceId, @Nullable SqlException error) {
+        if (channel.eventLoop().isShuttingDown()) {
+            return;
+        }
+        channel.eventLoop().execute(() -> {
+            response.beginResponse(nextSequenceId);
+            if (error == null) {
+                response.sendEnd(0);
+                return;
+            }
+            // Clients reconnect after a lost connection, and some stop after any error.
+            if (error.getCode() != ErrorCode.BINLOG_UNREADABLE) {
+                var _ = channel.close();
+            }
+            response.sendError(error);
+        });
+    }
+}

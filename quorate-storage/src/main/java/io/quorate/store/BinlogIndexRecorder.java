@@ -1,0 +1,70 @@
+package io.quorate.store;
+
+import io.quorate.base.ByteReader;
+import io.quorate.base.ByteWriter;
+
+/** Writes the records of the {@link BinlogIndex}, which depend only on applied entries. Only the apply thread uses it. */
+final class BinlogIndexRecorder {
+    /** Stands for the events that surround the rows of an entry. */
+    private static final int ENTRY_OVERHEAD_BYTES = 256;
+
+    private long fileNumber;
+    private long fileBytes;
+    private boolean hasUnwrittenChange;
+
+    BinlogIndexRecorder(Database database) {
+        byte[] record = database.readMetadata(BinlogIndex.LAST_FILE_KEY);
+        if (record != null) {
+            ByteReader reader = new ByteReader(record);
+            fileNumber = reader.readVarLong();
+            fileBytes = reader.readVarLong();
+        }
+    }
+
+    void startFile(long firstIndex, long timeMicros, Batch batch) {
+        fileNumber++;
+        fileBytes = 0;
+        hasUnwrittenChange = true;
+        batch.putMetadata(
+                BinlogIndex.FILE_PREFIX + fileNumber, new BinlogFile(fileNumber, firstIndex, timeMicros).encode());
+        if (fileNumber > BinlogIndex.MAX_FILE_COUNT) {
+            batch.deleteMetadata(BinlogIndex.FILE_PREFIX + (fileNumber - BinlogIndex.MAX_FILE_COUNT));
+        }
+    }
+
+    /** The entry that fills a file ends it, so the last file is always small. */
+    void recordEntry(long index, int payloadBytes, long timeMicros, Batch batch) {
+        if (fileNumber == 0) {
+            return;
+        }
+        fileBytes += ENTRY_OVERHEAD_BYTES + payloadBytes;
+        hasUnwrittenChange = true;
+        if (fileBytes >= BinlogIndex.FILE_BYTES) {
+            startFile(index + 1, timeMicros, batch);
+        }
+    }
+
+    /** A new epoch or membership starts a file, which a restored group and a node with a new snapshot then have whole. */
+    void recordControlEntry(long index, long timeMicros, Batch batch) {
+        if (fileBytes > 0) {
+            startFile(index, timeMicros, batch);
+        }
+        recordEntry(index, 0, timeMicros, batch);
+    }
+
+    void recordStatementCount(long index, int statementCount, Batch batch) {
+        if (statementCount > 1) {
+            batch.putMetadata(BinlogIndex.STATEMENT_COUNT_PREFIX + index, statementCount);
+        }
+    }
+
+    void writeChange(Batch batch) {
+        if (hasUnwrittenChange) {
+            ByteWriter writer = new ByteWriter(2 * Long.BYTES);
+            writer.writeVarLong(fileNumber);
+            writer.writeVarLong(fileBytes);
+            batch.putMetadata(BinlogIndex.LAST_FILE_KEY, writer.toByteArray());
+            hasUnwrittenChange = false;
+        }
+    }
+}
