@@ -177,6 +177,7 @@ public final class AioBlockReader implements BlockReader, AutoCloseable {
     private void finishRead(int slot, long result) {
         SubmittedRead submitted = Objects.requireNonNull(submittedReads[slot]);
         BlockRead read = submitted.read();
+        BlockReadStatistics.addLatency(nanoClock.getAsLong() - read.startNanos);
         try {
             if (result == -SystemCall.EOPNOTSUPP && !submitted.mayBlock() && !read.isComplete()) {
                 read.file.disableNoWait();

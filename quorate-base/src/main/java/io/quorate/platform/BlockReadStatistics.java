@@ -19,6 +19,7 @@ public final class BlockReadStatistics {
     private static final LongAdder READS = new LongAdder();
     private static final LongAdder BYTES = new LongAdder();
     private static final LongAdder BATCHES = new LongAdder();
+    private static final LongAdder LATENCY_NANOS = new LongAdder();
     private static final List<LongAdder> FAILURES =
             Stream.of(Failure.values()).map(_ -> new LongAdder()).toList();
 
@@ -28,6 +29,10 @@ public final class BlockReadStatistics {
         BATCHES.increment();
         READS.add(readCount);
         BYTES.add(byteCount);
+    }
+
+    static void addLatency(long nanos) {
+        LATENCY_NANOS.add(nanos);
     }
 
     @SuppressWarnings("EnumOrdinal")
@@ -41,6 +46,11 @@ public final class BlockReadStatistics {
 
     public static long getReadCount() {
         return READS.sum();
+    }
+
+    /** Returns the sum of the times from the start of each asynchronous read until its completion was collected. */
+    public static long getLatencyNanos() {
+        return LATENCY_NANOS.sum();
     }
 
     public static long getByteCount() {

@@ -1,6 +1,7 @@
 package io.quorate.platform;
 
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Credit in bytes for background disk I/O. Credit is taken before a request and never returned, so a thread or process
@@ -40,6 +41,11 @@ public interface IoBudget {
      * It is a multiple of {@link FileAccess#ALIGNMENT_BYTES} and at most {@link AlignedBuffers#BUFFER_BYTES}.
      */
     int getRequestBytes();
+
+    /** Returns why credit is scarce, or null. */
+    default @Nullable String getThrottleReason() {
+        return null;
+    }
 
     /** Blocks until {@code byteCount} bytes may be transferred. Preserves the interrupt status. */
     default void acquireBytes(Kind kind, long byteCount) {

@@ -12,6 +12,9 @@ import java.lang.management.ThreadMXBean;
 
 /** The resources that the calling thread has used. */
 public final class ThreadUsage {
+    /** The unit of {@link #readInputBlockCount}. */
+    public static final int BLOCK_BYTES = 512;
+
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     private static final LinuxFunction GET_RESOURCE_USAGE =

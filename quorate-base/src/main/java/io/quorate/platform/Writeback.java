@@ -14,7 +14,7 @@ import java.nio.file.Path;
 public final class Writeback implements AutoCloseable {
     private static final LinuxFunction SYNC_FILE_RANGE = new LinuxFunction(
             "sync_file_range", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
-    private static final int WRITE_AND_WAIT = 2 | 4;
+    private static final int WAIT_THEN_WRITE = 1 | 2;
 
     private final int descriptor;
 
@@ -24,9 +24,9 @@ public final class Writeback implements AutoCloseable {
         }
     }
 
-    /** Returns once the disk has accepted {@code length} bytes from {@code offset} on. */
-    public void writeRange(long offset, long length) {
-        SYNC_FILE_RANGE.call(descriptor, offset, length, WRITE_AND_WAIT);
+    /** Waits until the disk has accepted the pages of the previous call, and then submits the changed ones. */
+    public void startWriteback() {
+        SYNC_FILE_RANGE.call(descriptor, 0L, 0L, WAIT_THEN_WRITE);
     }
 
     /** Must be called once only. */

@@ -32,6 +32,7 @@ import io.quorate.node.check.CheckService;
 import io.quorate.node.check.RewriteDelays;
 import io.quorate.node.disk.DiskManager;
 import io.quorate.node.disk.DiskMeter;
+import io.quorate.node.disk.DiskScheduling;
 import io.quorate.node.disk.WriteSizeEstimator;
 import io.quorate.node.event.EventReplicator;
 import io.quorate.node.identity.IdentityMonitor;
@@ -56,11 +57,10 @@ import io.quorate.node.version.GroupUpgrader;
 import io.quorate.node.warmup.WarmUpTask;
 import io.quorate.platform.BackgroundScheduler;
 import io.quorate.platform.IdleProcess;
-import io.quorate.platform.IoBudget;
+import io.quorate.platform.IoScheduler;
 import io.quorate.platform.ResidentMemory;
 import io.quorate.replication.MalformedDataException;
 import io.quorate.replication.OperationResult;
-import io.quorate.replication.budget.TransferPacer;
 import io.quorate.sql.api.DdlService;
 import io.quorate.sql.session.SqlEngine;
 import io.quorate.store.KeyspaceMover;
@@ -96,8 +96,8 @@ public final class Node implements AutoCloseable {
     private final CloseableStack resources = new CloseableStack();
     private final PrometheusRegistry registry = new PrometheusRegistry();
     private final TrafficMonitor traffic = new TrafficMonitor(registry);
-    private final Pacer pacer = new Pacer();
-    private final TransferPacer transferPacer = new TransferPacer(System.nanoTime());
+    private final IoScheduler ioScheduler = new IoScheduler(System::nanoTime);
+    private final Pacer pacer = new Pacer(ioScheduler);
     private final CompletableFuture<LocalBuilds> builds = new CompletableFuture<>();
     private final NodeOptions options;
     private final RewriteDelays rewriteDelays = new RewriteDelays(System::nanoTime);
@@ -150,8 +150,7 @@ public final class Node implements AutoCloseable {
                 config.group(),
                 config.peerAddress());
         applyLoop = new ApplyLoop(store, pacer, this::haltOnFailure);
-        TransferContext transfers =
-                new TransferContext(store, storage.getLogFiles()::getGroupId, network, transferPacer);
+        TransferContext transfers = new TransferContext(store, storage.getLogFiles()::getGroupId, network, ioScheduler);
         snapshotServer = resources.register(
                 new SnapshotServer(transfers, directory.getOutgoingSnapshotDirectory(), this::exportSnapshot));
         snapshots = resources.register(new SnapshotInstaller(
@@ -169,7 +168,7 @@ public final class Node implements AutoCloseable {
                         applyLoop,
                         snapshots,
                         events,
-                        this::recordSyncLatency,
+                        ioScheduler::recordSyncLatency,
                         traffic::recordWrite,
                         this::haltOnFailure));
         binaryLog = new BinlogService(
@@ -252,6 +251,7 @@ public final class Node implements AutoCloseable {
         startReplication(engine);
         resources.register(eventReplicator.start());
         resources.register(disk).start();
+        resources.register(DiskScheduling.startTask(ioScheduler, store, options.memoryProfile(), registry));
         resources.register(checks).startTasks(migrations::isBuildRunning);
         resources.register(PeriodicTask.start(
                 "move keyspaces", KEYSPACE_MOVE_INTERVAL, new KeyspaceMover(store, applyLoop)::runRound));
@@ -303,7 +303,7 @@ public final class Node implements AutoCloseable {
                 BuildWorkers.createSettings(
                         options.memory().getWorkerBytes(), options.getProcessorCount(), pacer.getWorkerCount()),
                 options.getDataDirectory().getMigrationDirectory().resolve(LocalBuilds.WORKER_DIRECTORY),
-                IoBudget.UNLIMITED));
+                ioScheduler));
         BuildWorkers.registerMetrics(registry, worker);
         return worker;
     }
@@ -406,11 +406,6 @@ public final class Node implements AutoCloseable {
 
     private void exportSnapshot(Path target) {
         builds.join().exportBuilds(target, () -> store.createCheckpoint(target));
-    }
-
-    private void recordSyncLatency(long nanos) {
-        pacer.recordSyncLatency(nanos);
-        transferPacer.recordSyncLatency(nanos, System.nanoTime());
     }
 
     private void haltOnFailure(Throwable failure) {

@@ -44,8 +44,7 @@ final class BuildBenchmark implements ApplyExecutor, AutoCloseable {
     private static final int LOAD_BATCH_SIZE = 500;
     private static final int MAX_INSERT_COUNT = 10_000_000;
     private static final double RESTART_FRACTION = 0.9;
-    private static final List<String> THREAD_NAMES =
-            List.of("backfill", "migration", "writeback", "rocksdb", "C1", "C2");
+    private static final List<String> THREAD_NAMES = List.of("backfill", "migration", "rocksdb", "C1", "C2");
 
     private final Path directory;
     private final int workerCount;

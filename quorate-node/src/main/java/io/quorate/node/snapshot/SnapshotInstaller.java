@@ -3,6 +3,7 @@ package io.quorate.node.snapshot;
 import io.quorate.base.OperationException;
 import io.quorate.migration.ExportedFiles;
 import io.quorate.node.peer.RequestChannel;
+import io.quorate.platform.IoBudget;
 import io.quorate.replication.NodeId;
 import io.quorate.store.PreparedSnapshot;
 import io.quorate.store.Store;
@@ -262,10 +263,7 @@ public final class SnapshotInstaller implements AutoCloseable {
 
         @Override
         public void paceChunk(int byteCount, boolean isPinned) {
-            if (isPinned) {
-                context.pacer().raiseRateForPinnedFile();
-            }
-            context.waitForBandwidth(byteCount);
+            context.waitForBandwidth(IoBudget.Kind.WRITE, byteCount, isPinned);
         }
     }
 

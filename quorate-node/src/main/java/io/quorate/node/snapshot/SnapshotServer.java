@@ -12,6 +12,7 @@ import io.quorate.node.snapshot.SnapshotMessage.Release;
 import io.quorate.node.snapshot.SnapshotMessage.SnapshotFile;
 import io.quorate.node.snapshot.SnapshotMessage.Unavailable;
 import io.quorate.platform.Directories;
+import io.quorate.platform.IoBudget;
 import io.quorate.replication.MalformedDataException;
 import io.quorate.replication.NodeId;
 import io.quorate.replication.budget.PartialTransfer;
@@ -258,13 +259,10 @@ public final class SnapshotServer implements AutoCloseable {
             return EXPIRED;
         }
         Path file = snapshot.directory().resolve(request.fileName());
-        if (isPinned(file)) {
-            context.pacer().raiseRateForPinnedFile();
-        }
         try (InputStream input = Files.newInputStream(file)) {
             input.skipNBytes(request.offset());
             byte[] bytes = new byte[Math.min(SnapshotMessage.CHUNK_BYTES, input.available())];
-            context.waitForBandwidth(bytes.length);
+            context.waitForBandwidth(IoBudget.Kind.READ, bytes.length, isPinned(file));
             new DataInputStream(input).readFully(bytes);
             return new Chunk(bytes);
         }

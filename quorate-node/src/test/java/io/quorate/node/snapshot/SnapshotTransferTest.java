@@ -8,9 +8,9 @@ import io.quorate.node.peer.PeerFixture;
 import io.quorate.node.peer.PeerNetwork;
 import io.quorate.node.peer.RequestChannel;
 import io.quorate.platform.Directories;
+import io.quorate.platform.IoScheduler;
 import io.quorate.replication.MalformedDataException;
 import io.quorate.replication.NodeId;
-import io.quorate.replication.budget.TransferPacer;
 import io.quorate.store.Store;
 import io.quorate.store.StoreCheckpoint;
 import io.quorate.store.StoreOptions;
@@ -68,10 +68,7 @@ class SnapshotTransferTest {
     private void startServer() throws IOException {
         server = new SnapshotServer(
                 new TransferContext(
-                        source,
-                        () -> sourceGroupId,
-                        fixture.startNetwork(SOURCE),
-                        new TransferPacer(System.nanoTime())),
+                        source, () -> sourceGroupId, fixture.startNetwork(SOURCE), new IoScheduler(System::nanoTime)),
                 directory.resolve("outgoing"),
                 source::createCheckpoint);
     }
@@ -322,7 +319,7 @@ class SnapshotTransferTest {
 
     private SnapshotInstaller createInstaller(Store target) {
         return new SnapshotInstaller(
-                new TransferContext(target, () -> GROUP_ID, targetNetwork, new TransferPacer(System.nanoTime())),
+                new TransferContext(target, () -> GROUP_ID, targetNetwork, new IoScheduler(System::nanoTime)),
                 directory.resolve("incoming"),
                 snapshot ->
                         CompletableFuture.completedFuture(target.getApplier().installSnapshot(snapshot)),

@@ -1,5 +1,6 @@
 package io.quorate.replication.budget;
 
+import io.quorate.platform.IoScheduler;
 import io.quorate.replication.NodeId;
 import java.util.List;
 import java.util.stream.Stream;
@@ -16,7 +17,7 @@ public record PartialTransfer(NodeId source, long byteCount) {
         if (!candidates.contains(source)) {
             return candidates;
         }
-        long repetitionMillis = 1000 * byteCount / TransferPacer.MIN_BYTES_PER_SECOND;
+        long repetitionMillis = 1000 * byteCount / IoScheduler.MIN_BYTES_PER_SECOND;
         return byteCount > 0 && stalledMillis < Math.min(TIMEOUT_MILLIS, RESTART_MILLIS + repetitionMillis)
                 ? List.of(source)
                 : Stream.concat(Stream.of(source), candidates.stream())

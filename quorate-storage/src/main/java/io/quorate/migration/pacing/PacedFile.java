@@ -5,23 +5,22 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.quorate.platform.AlignedBuffers;
 import io.quorate.platform.FileAccess;
+import io.quorate.platform.IoBudget;
 import io.quorate.platform.Writeback;
 import io.quorate.store.sst.OutputFile;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.function.IntSupplier;
 
-/** A new file that reaches the disk in small steps, so that its writeback never delays a log fsync for long.
- * It has a temporary name until it is complete, so a file with its final name never changes. */
+/**
+ * A new file that reaches the disk one small request at a time, each with credit from an {@link IoBudget}, so that it
+ * never delays a log fsync for long. It has a temporary name until it is complete, so a file with its final name never
+ * changes.
+ */
 public final class PacedFile implements OutputFile {
-
     private static final String TEMPORARY_PREFIX = "partial-";
 
     private final Path path;
@@ -29,22 +28,20 @@ public final class PacedFile implements OutputFile {
     private final FileChannel channel;
     private final Writeback writeback;
     private final FileAccess access;
-    private final IntSupplier rangeBytes;
-    private CompletableFuture<?> lastWriteback = CompletableFuture.completedFuture(true);
-    private ByteBuffer buffer;
+    private final IoBudget budget;
+    private final ByteBuffer buffer;
     private long writtenBytes;
-    private long submittedBytes;
     private boolean closed;
 
-    PacedFile(Path path, FileAccess access, IntSupplier rangeBytes) throws IOException {
+    PacedFile(Path path, FileAccess access, IoBudget budget) throws IOException {
         this.access = access;
-        this.rangeBytes = rangeBytes;
+        this.budget = budget;
         this.path = path;
         temporaryPath = path.resolveSibling(TEMPORARY_PREFIX + path.getFileName());
         Files.deleteIfExists(temporaryPath);
         channel = access.openChannel(temporaryPath, CREATE_NEW, WRITE);
         writeback = new Writeback(temporaryPath);
-        buffer = acquireBuffer();
+        buffer = AlignedBuffers.acquireBuffer().limit(budget.getRequestBytes());
     }
 
     public static boolean isIncomplete(Path file) {
@@ -75,14 +72,8 @@ public final class PacedFile implements OutputFile {
 
     @Override
     public void sync() throws IOException {
-        long size = getSize();
         writeBuffer();
-        try {
-            lastWriteback.join();
-        } catch (CompletionException e) {
-            throw new IOException("cannot write " + path + ": " + e.getCause(), e);
-        }
-        channel.truncate(size);
+        channel.truncate(writtenBytes);
         // In this order one journal commit covers both, and the directory's fsync needs no other.
         Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
         channel.force(false);
@@ -93,49 +84,22 @@ public final class PacedFile implements OutputFile {
         if (!closed) {
             closed = true;
             AlignedBuffers.releaseBuffer(buffer);
-            var _ = lastWriteback.whenComplete((_, _) -> writeback.close());
+            writeback.close();
             channel.close();
         }
     }
 
-    private void submitFullRange() {
-        int length = (int) (writtenBytes - submittedBytes);
-        if (length >= rangeBytes.getAsInt()) {
-            long offset = submittedBytes;
-            lastWriteback = WritebackQueue.submitRange(length, () -> writeback.writeRange(offset, length));
-            submittedBytes = writtenBytes;
-        }
-    }
-
     private void writeBuffer() throws IOException {
-        ByteBuffer filled = buffer.flip();
-        long offset = writtenBytes;
-        writtenBytes += filled.limit();
-        buffer = acquireBuffer();
+        int byteCount = buffer.position();
+        budget.acquireBytes(IoBudget.Kind.WRITE, byteCount);
+        buffer.flip().limit(access.alignLength(byteCount));
+        while (buffer.hasRemaining()) {
+            channel.write(buffer, writtenBytes + buffer.position());
+        }
+        writtenBytes += byteCount;
+        buffer.clear().limit(budget.getRequestBytes());
         if (access == FileAccess.CACHED) {
-            writeAndRelease(filled, offset);
-            submitFullRange();
-        } else {
-            filled.limit(access.alignLength(filled.limit()));
-            lastWriteback = CompletableFuture.allOf(
-                    lastWriteback, WritebackQueue.submitRange(filled.limit(), () -> writeAndRelease(filled, offset)));
+            writeback.startWriteback();
         }
-    }
-
-    private void writeAndRelease(ByteBuffer filled, long offset) {
-        try {
-            while (filled.hasRemaining()) {
-                channel.write(filled, offset + filled.position());
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        } finally {
-            AlignedBuffers.releaseBuffer(filled);
-        }
-    }
-
-    private ByteBuffer acquireBuffer() {
-        ByteBuffer empty = AlignedBuffers.acquireBuffer();
-        return access == FileAccess.CACHED ? empty.limit(WritebackQueue.MIN_RANGE_BYTES) : empty;
     }
 }

@@ -3,13 +3,13 @@ package io.quorate.migration.pacing;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.quorate.platform.BackgroundScheduler;
+import io.quorate.platform.IoBudget;
 import java.time.InstantSource;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -32,26 +32,21 @@ public final class Pacer {
     /** Below the base value, the budget is steady when this share of the samples shows overload. */
     private static final double TARGET_OVERLOAD = 0.02;
 
-    /** The floor while fsyncs are slow, because even one worker can use up the bandwidth of a disk. */
-    private static final double MIN_BUDGET_FOR_SLOW_DISK = 0.25;
-
     private static final long PROMOTION_PAUSE_NANOS = MILLISECONDS.toNanos(2000);
 
     /** Lets a build finish however often the primary changes. */
     private static final long MIN_PAUSE_INTERVAL_NANOS = 5 * PROMOTION_PAUSE_NANOS;
 
     private static final double GAIN = 4;
-    private static final String SYNC_SIGNAL = "fsync_latency";
 
     private final LatencySignal writeLatency = new LatencySignal(MILLISECONDS.toNanos(2));
-    private final LatencySignal syncLatency = new LatencySignal(MILLISECONDS.toNanos(4));
     private final LatencySignal readLatency = new LatencySignal(MILLISECONDS.toNanos(5));
     private final LatencySignal applyLag = new LatencySignal(MILLISECONDS.toNanos(250));
-    private final Map<String, LatencySignal> localSignals =
-            Map.of(SYNC_SIGNAL, syncLatency, "read_latency", readLatency, "apply_lag", applyLag);
+    private final Map<String, LatencySignal> localSignals = Map.of("read_latency", readLatency, "apply_lag", applyLag);
     private final Map<String, LatencyReading> unusedReadings = new HashMap<>();
     private final RateLimiter workerTime = new RateLimiter();
     private final BaselinePauses baselinePauses;
+    private final IoBudget ioBudget;
     private final int workerCount;
     private final double minBudget;
     private final double baseBudget;
@@ -64,8 +59,17 @@ public final class Pacer {
     private long lastEpoch;
     private volatile @Nullable String throttleReason;
 
+    /** Creates a pacer that does not limit disk I/O. */
     public Pacer() {
-        this(Math.clamp(Runtime.getRuntime().availableProcessors() * 3L / 4, 1, 8));
+        this(IoBudget.UNLIMITED);
+    }
+
+    public Pacer(IoBudget ioBudget) {
+        this(
+                Math.clamp(Runtime.getRuntime().availableProcessors() * 3L / 4, 1, 8),
+                ioBudget,
+                BackgroundScheduler::hasSpareTime,
+                InstantSource.system());
     }
 
     public Pacer(int workerCount) {
@@ -73,6 +77,11 @@ public final class Pacer {
     }
 
     Pacer(int workerCount, BooleanSupplier hasSpareTime, InstantSource clock) {
+        this(workerCount, IoBudget.UNLIMITED, hasSpareTime, clock);
+    }
+
+    private Pacer(int workerCount, IoBudget ioBudget, BooleanSupplier hasSpareTime, InstantSource clock) {
+        this.ioBudget = ioBudget;
         baselinePauses = new BaselinePauses(clock);
         this.hasSpareTime = hasSpareTime;
         this.workerCount = workerCount;
@@ -100,11 +109,6 @@ public final class Pacer {
     public synchronized void acceptWriteReading(LatencyReading reading) {
         writeLatency.setLimit(reading.limitNanos());
         unusedReadings.put("write_latency", reading);
-    }
-
-    /** Records the time to write and fsync one log batch. */
-    public void recordSyncLatency(long nanos) {
-        syncLatency.recordSample(nanos, System.nanoTime());
     }
 
     /** Records the duration of a short read. A sample of the reads is enough. */
@@ -143,13 +147,13 @@ public final class Pacer {
         return throttleReason;
     }
 
-    synchronized double getBudget() {
-        return budget;
+    /** Returns the disk credit of the node's builds. */
+    IoBudget getIoBudget() {
+        return ioBudget;
     }
 
-    /** Returns how far the budget is above its base value, from 0 to 1. */
-    synchronized double getBudgetSurplus() {
-        return Math.max(0, (budget - baseBudget) / (workerCount - baseBudget));
+    synchronized double getBudget() {
+        return budget;
     }
 
     /** Charges {@code workNanos} of processor time to the budget, and returns the nanoseconds that it must sleep. */
@@ -184,12 +188,7 @@ public final class Pacer {
         Map.Entry<String, LatencyReading> worst = Collections.max(
                 unusedReadings.entrySet(),
                 Comparator.comparingDouble(entry -> entry.getValue().excessFraction()));
-        boolean isDiskSlow =
-                Objects.requireNonNull(unusedReadings.get(SYNC_SIGNAL)).excessFraction() > MAX_COUNTED_EXCESS;
-        budget = Math.clamp(
-                computeNextBudget(worst.getValue()),
-                isDiskSlow ? MIN_BUDGET_FOR_SLOW_DISK : Math.min(minBudget, scaleBudget(0, TARGET_EXCESS)),
-                workerCount);
+        budget = Math.clamp(computeNextBudget(worst.getValue()), minBudget, workerCount);
         if (worst.getValue().excessFraction() > TARGET_EXCESS) {
             throttleReason = String.format(
                     Locale.ROOT,

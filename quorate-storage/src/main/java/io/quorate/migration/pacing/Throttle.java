@@ -42,6 +42,7 @@ public final class Throttle {
     private volatile boolean cancelled;
     private volatile boolean isDiskSpaceLow;
     private volatile boolean canUseWorker;
+    private volatile IoBudget urgentIoBudget = IoBudget.UNLIMITED;
     private volatile FileAccess fileAccess = FileAccess.CACHED;
     private int runningTaskCount;
 
@@ -60,6 +61,7 @@ public final class Throttle {
     public static Throttle createUnpaced(IoBudget ioBudget) {
         Throttle throttle = new Throttle(new Pacer(1));
         throttle.setControls(false, 0, true);
+        throttle.urgentIoBudget = ioBudget;
         return throttle;
     }
 
@@ -103,6 +105,10 @@ public final class Throttle {
     /** Returns how the tasks read table files and write their outputs. */
     public FileAccess getFileAccess() {
         return fileAccess;
+    }
+
+    private IoBudget getIoBudget() {
+        return isUrgent() ? urgentIoBudget : pacer.getIoBudget();
     }
 
     public boolean isDiskSpaceLow() {
@@ -173,7 +179,8 @@ public final class Throttle {
         if (controls.maxRowsPerSecond() > 0) {
             return "max_rows_per_second(" + controls.maxRowsPerSecond() + ")";
         }
-        return controls.urgent() || canUseWorker ? null : pacer.getThrottleReason();
+        String diskReason = getIoBudget().getThrottleReason();
+        return diskReason != null || controls.urgent() || canUseWorker ? diskReason : pacer.getThrottleReason();
     }
 
     /** Sleeps for {@code nanos}, or until the controls change. */
@@ -233,21 +240,24 @@ public final class Throttle {
     public final class WorkMeter implements AutoCloseable {
         private long sliceStartNanos = nanoClock.getAsLong();
         private long sliceStartProcessorNanos = processorClock.getAsLong();
+        private long chargedBlockCount = ThreadUsage.readInputBlockCount();
         private long yieldNanos = sliceStartNanos;
         private int uncheckedBytes;
 
         /** Starts a slice on the calling thread, which must do so first unless it has created the meter. */
         public void restartClock() {
+            chargedBlockCount = ThreadUsage.readInputBlockCount();
+            startSlice();
+        }
+
+        private void startSlice() {
             sliceStartNanos = nanoClock.getAsLong();
             sliceStartProcessorNanos = processorClock.getAsLong();
         }
 
         /** Creates an output file of the task, replacing that of an interrupted attempt. */
         public PacedFile createFile(Path path) throws IOException {
-            return new PacedFile(
-                    path,
-                    fileAccess,
-                    () -> WritebackQueue.computeRangeBytes(isUrgent() ? 1 : pacer.getBudgetSurplus()));
+            return new PacedFile(path, fileAccess, getIoBudget());
         }
 
         /** Records that the task processed one entry of {@code byteCount} bytes. */
@@ -275,7 +285,7 @@ public final class Throttle {
             }
         }
 
-        /** Charges the processor time since the previous slice, but no wait for a processor or the disk, and blocks as long as the limits require. */
+        /** Charges the processor time and disk reads since the previous slice, but no waiting, and blocks as long as the limits require. */
         private void finishSlice() {
             State observed = state;
             Controls controls = observed.controls();
@@ -284,8 +294,16 @@ public final class Throttle {
                     Math.clamp(processorClock.getAsLong() - sliceStartProcessorNanos, 0, nowNanos - sliceStartNanos);
             long delayNanos = controls.urgent() ? 0 : pacer.chargeWork(workNanos, nowNanos);
 
-            sleep(observed, delayNanos);
-            restartClock();
+            sleep(observed, Math.max(delayNanos, chargeDiskReads()));
+            startSlice();
+        }
+
+        /** The kernel's count covers every reader, and includes read-ahead but no cache hit. Returns the delay. */
+        private long chargeDiskReads() {
+            long previousCount = chargedBlockCount;
+            chargedBlockCount = ThreadUsage.readInputBlockCount();
+            long byteCount = (chargedBlockCount - previousCount) * ThreadUsage.BLOCK_BYTES;
+            return byteCount <= 0 ? 0 : getIoBudget().reserveBytes(IoBudget.Kind.READ, byteCount);
         }
     }
 }

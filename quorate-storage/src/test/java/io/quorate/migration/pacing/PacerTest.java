@@ -14,7 +14,6 @@ class PacerTest {
     private boolean hasSpareTime;
     private final Pacer primary = new Pacer(8, () -> false, this::getWallTime);
     private final Pacer replica = new Pacer(8, () -> hasSpareTime, this::getWallTime);
-    private long replicaSyncMillis = 1;
     private long nowNanos = System.nanoTime();
 
     @Test
@@ -56,19 +55,6 @@ class PacerTest {
     }
 
     @Test
-    void lowersTheFloorOnlyWhileFsyncsAreSlow() {
-        simulateCommits(primary, 20, false);
-        replicaSyncMillis = 40;
-        simulateCommits(primary, 60, true);
-        assertThat(replica.getBudget()).isEqualTo(0.25);
-        assertThat(primary.getBudget()).isEqualTo(1);
-
-        replicaSyncMillis = 1;
-        simulateCommits(primary, 30, true);
-        assertThat(replica.getBudget()).isEqualTo(1);
-    }
-
-    @Test
     void pausesBuildsAtOnePromotionInTenSeconds() {
         replica.recordEpoch(1, nowNanos);
         assertThat(replica.chargeWork(0, nowNanos)).isZero();
@@ -100,7 +86,6 @@ class PacerTest {
             nowNanos += MILLISECOND;
             committer.recordWriteLatency(latencyMillis * MILLISECOND, nowNanos);
             if (isBuilding) {
-                replica.recordSyncLatency(replicaSyncMillis * MILLISECOND);
                 committer.pollWriteReading(nowNanos).ifPresent(reading -> {
                     primary.acceptWriteReading(reading);
                     replica.acceptWriteReading(reading);

@@ -2,7 +2,20 @@ package io.quorate.migration.pacing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorate.platform.FileAccess;
+import io.quorate.platform.IoBudget;
+import io.quorate.platform.ThreadUsage;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class ThrottleTest {
     private static final long MILLISECOND = 1_000_000;
@@ -34,5 +47,65 @@ class ThrottleTest {
 
         // At half a processor the work takes 60 ms, of which the limiter's burst covers 20.
         assertThat(pacer.chargeWork(0, nowNanos)).isBetween(38 * MILLISECOND, 40 * MILLISECOND);
+    }
+
+    @ParameterizedTest
+    @EnumSource(FileAccess.class)
+    void chargesWritesAndDiskReadsButNoCacheHits(FileAccess access, @TempDir Path directory) throws IOException {
+        RecordingBudget budget = new RecordingBudget();
+        Throttle limited = new Throttle(new Pacer(budget), () -> nowNanos += MILLISECOND, () -> 0);
+        limited.setFileAccess(access);
+        byte[] content = new byte[(4 << 20) + 5];
+        new Random(1).nextBytes(content);
+        Path path = directory.resolve("output");
+
+        try (Throttle.WorkMeter meter = limited.startTask()) {
+            try (PacedFile file = meter.createFile(path)) {
+                file.write(ByteBuffer.wrap(content));
+                file.sync();
+            }
+            meter.restartClock();
+            long initialBlockCount = ThreadUsage.readInputBlockCount();
+            ByteBuffer stored = ByteBuffer.allocate(content.length + 1);
+            try (FileChannel channel = access.openChannel(path)) {
+                access.readFully(channel, 0, stored);
+            }
+            long readBytes = (ThreadUsage.readInputBlockCount() - initialBlockCount) * ThreadUsage.BLOCK_BYTES;
+            meter.recordEntry(BYTES_PER_CLOCK_READ);
+            meter.recordEntry(BYTES_PER_CLOCK_READ);
+
+            assertThat(stored.flip()).isEqualTo(ByteBuffer.wrap(content));
+            assertThat(budget.readBytes).isBetween(readBytes, readBytes + content.length / 2);
+        }
+        assertThat(budget.writeSizes).allMatch(size -> size <= budget.getRequestBytes());
+        assertThat(budget.writeSizes.stream().mapToLong(size -> size).sum()).isEqualTo(content.length);
+        assertThat(limited.getWaitReason()).isEqualTo("fsync_latency");
+        limited.setControls(false, 0, true);
+        assertThat(limited.getWaitReason()).as("of an urgent build").isNull();
+    }
+
+    private static final class RecordingBudget implements IoBudget {
+        private final List<Long> writeSizes = new ArrayList<>();
+        private long readBytes;
+
+        @Override
+        public long reserveBytes(Kind kind, long byteCount) {
+            if (kind == Kind.WRITE) {
+                writeSizes.add(byteCount);
+            } else {
+                readBytes += byteCount;
+            }
+            return 0;
+        }
+
+        @Override
+        public int getRequestBytes() {
+            return 64 << 10;
+        }
+
+        @Override
+        public String getThrottleReason() {
+            return "fsync_latency";
+        }
     }
 }

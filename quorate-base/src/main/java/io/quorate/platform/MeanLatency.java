@@ -1,0 +1,46 @@
+package io.quorate.platform;
+
+import java.util.concurrent.atomic.LongAdder;
+
+/**
+ * Compares the mean of one disk latency in each interval with its baseline. Any thread may record samples, and one
+ * thread at a time finishes intervals.
+ */
+final class MeanLatency {
+    private static final double TOLERATED_RATIO = 1.25;
+    private static final double QUIET_WEIGHT = 0.05;
+
+    /** Small, because only the low readings of a busy period count, which would soon leave the lowest of them. */
+    private static final double BUSY_WEIGHT = 0.005;
+
+    enum State {
+        IDLE,
+        NORMAL,
+        SLOW
+    }
+
+    private final LongAdder sumNanos = new LongAdder();
+    private final LongAdder sampleCount = new LongAdder();
+    private double baselineNanos;
+    private long intervalCount;
+
+    void recordSample(long nanos) {
+        sumNanos.add(nanos);
+        sampleCount.increment();
+    }
+
+    /** The baseline rises only if {@code isQuiet}, which means that the paced work is at its floor or below. */
+    State finishInterval(boolean isQuiet, double toleratedDelayNanos) {
+        long count = sampleCount.sumThenReset();
+        if (count == 0) {
+            return State.IDLE;
+        }
+        double meanNanos = (double) sumNanos.sumThenReset() / count;
+        intervalCount++;
+        if (isQuiet || intervalCount == 1 || meanNanos < baselineNanos) {
+            double weight = Math.max(1.0 / intervalCount, isQuiet ? QUIET_WEIGHT : BUSY_WEIGHT);
+            baselineNanos += weight * (meanNanos - baselineNanos);
+        }
+        return meanNanos > TOLERATED_RATIO * baselineNanos + toleratedDelayNanos ? State.SLOW : State.NORMAL;
+    }
+}
