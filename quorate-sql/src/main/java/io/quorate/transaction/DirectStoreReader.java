@@ -1,6 +1,6 @@
 package io.quorate.transaction;
 
-import io.quorate.platform.BlockReader;
+import io.quorate.platform.EventLoopReaders;
 import io.quorate.store.Lookup;
 import io.quorate.store.RangeLookup;
 import io.quorate.store.ReadView;
@@ -9,16 +9,11 @@ import io.quorate.store.Store;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Reads table files past the page cache.
- *
- * @param blockReaders returns the reader of the calling event loop, or null if every read needs a worker
- */
-public record DirectStoreReader(Store store, Supplier<@Nullable BlockReader> blockReaders) implements StoreReader {
+/** Reads table files past the page cache, with the block reader of the calling event loop if it has one. */
+public record DirectStoreReader(Store store) implements StoreReader {
     @Override
     public boolean isDiskBound() {
         return store.isDiskBound();
@@ -27,13 +22,12 @@ public record DirectStoreReader(Store store, Supplier<@Nullable BlockReader> blo
     @Override
     public CompletableFuture<@Nullable List<Map.Entry<byte[], byte[]>>> startLookup(
             ReadView view, long keyspaceId, byte[] key) {
-        BlockReader reader = blockReaders.get();
-        RowLookup lookup = reader == null ? null : view.startLookup(keyspaceId, key, reader);
-        if (!isComplete(lookup)) {
-            store.recordCacheMiss(view, keyspaceId, key, false);
+        RowLookup lookup = view.startLookup(keyspaceId, key, EventLoopReaders.findCurrent());
+        if (lookup.getState() != Lookup.State.COMPLETE) {
+            store.recordCacheMiss(keyspaceId, key, false);
         }
-        return adaptLookup(lookup, completed -> {
-            byte[] row = completed.getRow();
+        return adaptLookup(lookup, () -> {
+            byte[] row = lookup.getRow();
             return row == null ? List.of() : List.of(Map.entry(key, row));
         });
     }
@@ -41,27 +35,18 @@ public record DirectStoreReader(Store store, Supplier<@Nullable BlockReader> blo
     @Override
     public CompletableFuture<@Nullable List<Map.Entry<byte[], byte[]>>> startScan(
             ReadView view, long keyspaceId, ScanRange range, int maxEntryCount) {
-        BlockReader reader = blockReaders.get();
-        RangeLookup lookup = reader == null
-                ? null
-                : view.startScan(keyspaceId, range.start(), range.end(), range.descending(), maxEntryCount, reader);
-        if (!isComplete(lookup)) {
-            store.recordCacheMiss(view, keyspaceId, range.start(), true);
+        RangeLookup lookup = view.startScan(
+                keyspaceId, range.start(), range.end(), range.descending(), maxEntryCount, EventLoopReaders.findCurrent());
+        if (lookup.getState() != Lookup.State.COMPLETE) {
+            store.recordCacheMiss(keyspaceId, range.start(), true);
         }
-        return adaptLookup(lookup, RangeLookup::getEntries);
+        return adaptLookup(lookup, lookup::getEntries);
     }
 
-    private static boolean isComplete(@Nullable Lookup lookup) {
-        return lookup != null && lookup.getState() == Lookup.State.COMPLETE;
-    }
-
-    private static <T extends Lookup> CompletableFuture<@Nullable List<Map.Entry<byte[], byte[]>>> adaptLookup(
-            @Nullable T lookup, Function<T, List<Map.Entry<byte[], byte[]>>> entries) {
-        if (lookup == null) {
-            return CompletableFuture.completedFuture(null);
-        }
+    private static CompletableFuture<@Nullable List<Map.Entry<byte[], byte[]>>> adaptLookup(
+            Lookup lookup, Supplier<List<Map.Entry<byte[], byte[]>>> entries) {
         return lookup.getCompletion()
                 .<@Nullable List<Map.Entry<byte[], byte[]>>>thenApply(
-                        _ -> isComplete(lookup) ? entries.apply(lookup) : null);
+                        _ -> lookup.getState() == Lookup.State.COMPLETE ? entries.get() : null);
     }
 }

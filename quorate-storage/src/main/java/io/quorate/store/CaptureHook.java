@@ -33,6 +33,11 @@ public interface CaptureHook {
         return null;
     }
 
+    /** Returns the conversion of a build, or null if it is too costly for a statement to repeat for a cached row. */
+    default @Nullable LayoutConversion findCheapConversion() {
+        return null;
+    }
+
     /** Returns null unless the last batch has left writes to the complete target that may be conflicts. */
     default @Nullable PendingCheck createPendingCheck() {
         return null;

@@ -66,6 +66,11 @@ final class DiskReadDetector {
         state = new State(slowFraction, slowFraction > (previous.diskBound() ? EXIT_FRACTION : ENTRY_FRACTION));
     }
 
+    /** Continues from the state before a restart, which probes then confirm or end. */
+    void assumeDiskBound() {
+        state = new State(ENTRY_FRACTION, true);
+    }
+
     boolean isDiskBound() {
         return state.diskBound();
     }

@@ -42,6 +42,8 @@ public final class Keyspace extends ReferenceCounted {
     /** The row cache has seen every write after this sequence number. */
     private volatile long cachedSinceSequence = NOT_CACHED;
 
+    private volatile @Nullable InheritedRows inheritedRows;
+
     Keyspace(Database database, KeyspaceName name, ColumnFamilyHandle handle) {
         database.retain();
         this.database = database;
@@ -217,6 +219,22 @@ public final class Keyspace extends ReferenceCounted {
     /** Call it between batches. From then on the keyspace may change only through a {@link Batch}, not by ingestion. */
     void enableRowCache() {
         cachedSinceSequence = Math.min(cachedSinceSequence, getRocksDb().getLatestSequenceNumber());
+    }
+
+    /**
+     * Like {@link #enableRowCache}, within the batch in which this keyspace replaces {@code source}, of which it is the
+     * conversion. Reads then use the cached rows of {@code source} too.
+     */
+    void inheritCachedRows(Keyspace source, LayoutConversion conversion) {
+        // The cache has not seen the batch's earlier writes, so only the snapshots that contain them may use it.
+        long previousSequence = getRocksDb().getLatestSequenceNumber();
+        inheritedRows = new InheritedRows(database.getRowCache(), source, conversion, previousSequence);
+        cachedSinceSequence = Math.min(cachedSinceSequence, previousSequence + 1);
+    }
+
+    @Nullable
+    InheritedRows getInheritedRows() {
+        return inheritedRows;
     }
 
     boolean isRowCacheEnabled() {

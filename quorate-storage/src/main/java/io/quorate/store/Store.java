@@ -1,5 +1,7 @@
 package io.quorate.store;
 
+import java.util.concurrent.CompletableFuture;
+import io.quorate.base.Futures;
 import io.quorate.platform.NativeMemory;
 import io.quorate.store.catalog.Catalog;
 import io.quorate.store.payload.RetentionHold;
@@ -29,6 +31,7 @@ public final class Store implements AutoCloseable {
 
     private final StoreDirectory directory;
     private final StoreOptions options;
+    private final HotKeyFile hotKeys;
     private final Cache cache;
     private final KeyspaceMaintenance maintenance = new KeyspaceMaintenance();
     private final TreeRefresher treeRefresher = new TreeRefresher(this::retainVersion, maintenance);
@@ -47,6 +50,7 @@ public final class Store implements AutoCloseable {
     private Store(StoreDirectory directory, StoreOptions options, Cache cache) {
         this.directory = directory;
         this.options = options;
+        hotKeys = new HotKeyFile(directory.getCurrentPath().resolveSibling(HotKeyFile.FILE_NAME));
         this.cache = cache;
         generation = openGeneration(directory.getCurrentPath(), options, cache);
         version = generation.tables().createVersion(generation.database().readNumber(Database.APPLIED_INDEX_KEY));
@@ -269,12 +273,27 @@ public final class Store implements AutoCloseable {
         return version.database.getDiskReadDetector().isDiskBound();
     }
 
-    /** Reports that a lookup or a seek of {@code key} in {@code view} has missed the caches, which may start a probe. */
-    public void recordCacheMiss(ReadView view, long keyspaceId, byte[] key, boolean isSeek) {
+    /** Reports that a lookup or a seek of {@code key} has missed the caches, which may start a probe. */
+    public void recordCacheMiss(long keyspaceId, byte[] key, boolean isSeek) {
         DiskReadDetector detector = version.database.getDiskReadDetector();
         if (detector.tryStartProbe(System.nanoTime())) {
-            Thread.startVirtualThread(new PageCacheProbe(view.duplicate(), detector, keyspaceId, key, isSeek));
+            Thread.startVirtualThread(new PageCacheProbe(retainVersion(), detector, hotKeys, keyspaceId, key, isSeek));
         }
+    }
+
+    /** If the store was disk-bound when it last ran, assumes that it still is, and reads its hot rows in the background. */
+    public CompletableFuture<?> startCacheWarmUp() {
+        if (!hotKeys.exists()) {
+            return Futures.COMPLETED;
+        }
+        version.database.getDiskReadDetector().assumeDiskBound();
+        return CompletableFuture.runAsync(
+                () -> {
+                    prepareLookups();
+                    treeRefresher.startRefreshing();
+                    hotKeys.loadRows(this::openReadView);
+                },
+                task -> Thread.ofPlatform().name("cache-warm-up").daemon().start(task));
     }
 
     /** Returns once {@link Lookup}s can read table files, which they otherwise can shortly after the first. Blocks. */
@@ -480,6 +499,9 @@ public final class Store implements AutoCloseable {
         generation = openGeneration(directory.getCurrentPath(), options, cache);
         publishVersion(generation.tables().createVersion(snapshot.getAppliedIndex()));
         previous.closeAndDelete(maintenance::executeDeletion);
+        if (snapshot.getAppliedIndex() > 0) {
+            var _ = startCacheWarmUp();
+        }
     }
 
     private StoreVersion retainVersion() {

@@ -53,35 +53,38 @@ final class StoreVersion extends ReferenceCounted {
 
     byte @Nullable [] readValue(Keyspace keyspace, byte[] key) {
         if (!DiskReadDetector.shouldSample()) {
-            return readThroughCache(keyspace, keyspace.toStoredKey(key));
+            return readThroughCache(keyspace, key);
         }
         long startNanos = System.nanoTime();
-        byte[] value = readThroughCache(keyspace, keyspace.toStoredKey(key));
+        byte[] value = readThroughCache(keyspace, key);
         database.getDiskReadDetector().recordSample(System.nanoTime() - startNanos);
         return value;
     }
 
     private byte @Nullable [] readThroughCache(Keyspace keyspace, byte[] key) {
-        if (!keyspace.isRowCacheEnabledAt(sequence)) {
-            return readStoredValue(keyspace, key);
-        }
-        RowKey rowKey = new RowKey(keyspace.getColumnFamilyId(), key);
-        byte[] row = database.getRowCache().findRow(rowKey, sequence);
+        byte[] storedKey = keyspace.toStoredKey(key);
+        byte[] row = findCachedRow(keyspace, key, storedKey);
         if (row == null) {
-            row = readStoredValue(keyspace, key);
-            if (row != null) {
-                database.getRowCache().offerRow(rowKey, row, sequence);
-            }
+            row = readStoredValue(keyspace, storedKey);
+            offerRow(keyspace, storedKey, row);
         }
         return row;
+    }
+
+    private byte @Nullable [] findCachedRow(Keyspace keyspace, byte[] key, byte[] storedKey) {
+        if (!keyspace.isRowCacheEnabledAt(sequence)) {
+            return null;
+        }
+        RowKey rowKey = new RowKey(keyspace.getColumnFamilyId(), storedKey);
+        byte[] row = database.getRowCache().findRow(rowKey, sequence);
+        InheritedRows inherited = row == null ? keyspace.getInheritedRows() : null;
+        return inherited == null ? row : inherited.findRow(key, rowKey, sequence);
     }
 
     RowLookup startLookup(Keyspace keyspace, byte[] key, @Nullable BlockReader reader) {
         RowLookup lookup = new RowLookup();
         byte[] storedKey = keyspace.toStoredKey(key);
-        byte[] row = keyspace.isRowCacheEnabledAt(sequence)
-                ? database.getRowCache().findRow(new RowKey(keyspace.getColumnFamilyId(), storedKey), sequence)
-                : null;
+        byte[] row = findCachedRow(keyspace, key, storedKey);
         if (row != null) {
             lookup.setRow(row);
             return lookup;

@@ -31,6 +31,8 @@ final class Tables {
     private final LastCommitTime commitTime;
     private final Map<Long, TableWriter> writers = new HashMap<>();
     private final Map<Long, CaptureHook> hooks = new ConcurrentSkipListMap<>();
+    // By table id. A build's conversion outlasts its hook, which a node that staged writes removes before the merge.
+    private final Map<Long, LayoutConversion> conversions = new HashMap<>();
     private Catalog catalog;
     private @Nullable StagedWrites stagedWrites;
     // The highest table or keyspace id assigned so far.
@@ -107,6 +109,7 @@ final class Tables {
             hooks.remove(tableId);
         } else {
             hooks.put(tableId, hook);
+            conversions.compute(tableId, (_, _) -> hook.findCheapConversion());
         }
     }
 
@@ -212,7 +215,28 @@ final class Tables {
         Set<KeyspaceName> unusedNames = new HashSet<>(KeyspaceSet.listNames(previousTables));
         KeyspaceSet.listNames(listStoredTables()).forEach(unusedNames::remove);
         database.getKeyspaces().openKeyspaces(List.copyOf(unusedNames)).forEach(batch::dropKeyspace);
+        if (!conversions.isEmpty()) {
+            previousTables.forEach(table -> inheritCachedRows(table, unusedNames));
+        }
         reopenKeyspaces();
+    }
+
+    /** Lets the layout that a build has made of {@code previous} use its cached rows, if that layout replaces it now. */
+    private void inheritCachedRows(TableDefinition previous, Set<KeyspaceName> unusedNames) {
+        KeyspaceName sourceName = getPrimaryName(previous);
+        LayoutConversion conversion = unusedNames.contains(sourceName) ? conversions.remove(previous.id()) : null;
+        TableDefinition current = catalog.findTable(previous.id());
+        if (conversion != null
+                && current != null
+                && sourceName.equals(getPrimaryName(conversion.source()))
+                && getPrimaryName(current).equals(getPrimaryName(conversion.target()))) {
+            List<Keyspace> keyspaces = database.getKeyspaces().openKeyspaces(List.of(sourceName, getPrimaryName(current)));
+            keyspaces.getLast().inheritCachedRows(keyspaces.getFirst(), conversion);
+        }
+    }
+
+    private static KeyspaceName getPrimaryName(TableDefinition table) {
+        return new KeyspaceName.Index(table.primaryKey().keyspaceId());
     }
 
     /** Resolves the keyspaces of every table again. */

@@ -94,6 +94,7 @@ public final class NodeStorage implements AutoCloseable {
             store = intactStore;
         }
         idFiles.assignId(owner);
+        var _ = store.startCacheWarmUp();
         RecoveredState recovered = logFiles.getRecoveredState();
 
         LOG.info(

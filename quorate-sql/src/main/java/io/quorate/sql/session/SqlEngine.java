@@ -27,7 +27,7 @@ public final class SqlEngine implements AutoCloseable {
     private final DdlService ddlService;
 
     public SqlEngine(Store store, CommitService commitService, DdlService ddlService) {
-        this(store, new DirectStoreReader(store, () -> null), commitService, ddlService);
+        this(store, new DirectStoreReader(store), commitService, ddlService);
     }
 
     public SqlEngine(Store store, StoreReader storeReader, CommitService commitService, DdlService ddlService) {

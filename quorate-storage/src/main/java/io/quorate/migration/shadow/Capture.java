@@ -1,5 +1,7 @@
 package io.quorate.migration.shadow;
 
+import io.quorate.schema.RowExpressions;
+import io.quorate.store.LayoutConversion;
 import static java.util.Objects.requireNonNull;
 
 import io.quorate.migration.shadow.ShadowLayout.Part;
@@ -364,6 +366,14 @@ final class Capture implements CaptureHook {
     @Override
     public @Nullable TableDefinition getCompleteTarget() {
         return isReady() ? environment.plan().target() : null;
+    }
+
+    @Override
+    public @Nullable LayoutConversion findCheapConversion() {
+        ShadowPlan plan = environment.plan();
+        return RowExpressions.ofChange(plan.source(), plan.target(), plan.conversionVersion()).isEmpty()
+                ? new LayoutConversion(plan.source(), plan.target(), plan::createConverter)
+                : null;
     }
 
     @Override

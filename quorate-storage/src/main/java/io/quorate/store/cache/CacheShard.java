@@ -1,5 +1,7 @@
 package io.quorate.store.cache;
 
+import java.util.function.Predicate;
+import java.lang.invoke.VarHandle;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import io.quorate.platform.NativeMemory;
@@ -11,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * A set-associative hash index over an {@link EntryRing}. Thread-safe; a reader never waits.
  *
  * <p>A bucket is one cache line: the sequence number of the last write to any key that hashes to it, and seven slots.
- * A slot holds the top byte of a key's hash and the position of its entry. A slot without an entry is a ghost, which
+ * A slot holds the top byte of a key's hash, whether its entry has been used again, and the position of that entry. A slot without an entry is a ghost, which
  * remembers a recent miss. The buckets grow one at a time, by linear hashing.
  *
  * <p>Invariant: an entry that a slot refers to is the newest version of its row. It is therefore also the version in
@@ -24,7 +26,10 @@ final class CacheShard {
     private static final int SHARD_BYTES_PER_BUCKET = 768;
 
     private static final int MAX_INITIAL_BUCKET_COUNT = 1024;
-    private static final long POSITION_MASK = -1L >>> Byte.SIZE;
+    private static final long HASH_MASK = ~(-1L >>> Byte.SIZE);
+    private static final long HOT_FLAG = Long.lowestOneBit(HASH_MASK) >>> 1;
+    private static final long POSITION_MASK = HOT_FLAG - 1;
+    private static final VarHandle SLOT = JAVA_LONG.varHandle();
     private static final long NO_SLOT = -1;
 
     // The positions of ghosts. No entry has them.
@@ -86,15 +91,24 @@ final class CacheShard {
         if (slotOffset == NO_SLOT) {
             return null;
         }
-        long position = readPosition(slotOffset);
+        long slot = buckets.get(JAVA_LONG, slotOffset);
+        long position = slot & POSITION_MASK;
         byte[] row = entries.readRow(position, key);
         // The conversion succeeds only if nothing was written since the optimistic read began.
         long writeStamp = entries.isOld(position) ? lock.tryConvertToWriteLock(stamp) : 0;
         if (writeStamp == 0) {
-            return lock.validate(stamp) ? row : null;
+            if (!lock.validate(stamp)) {
+                return null;
+            }
+            if ((slot & HOT_FLAG) == 0) {
+                // Fails if a writer has changed the slot since.
+                var _ = (boolean) SLOT.compareAndSet(buckets, slotOffset, slot, slot | HOT_FLAG);
+            }
+            return row;
         }
         try {
             appendEntry(slotOffset, key, row);
+            markHot(slotOffset);
         } finally {
             lock.unlockWrite(writeStamp);
         }
@@ -126,13 +140,46 @@ final class CacheShard {
                 }
             } else if (row == null || !EntryRing.canHold(key, row.length)) {
                 buckets.set(JAVA_LONG, slotOffset, 0);
-            } else if (!entries.tryReplaceRow(readPosition(slotOffset), key, row)) {
+            } else {
                 // Without the replacement, every version of a hot row would evict another row.
-                appendEntry(slotOffset, key, row);
+                if (!entries.tryReplaceRow(readPosition(slotOffset), key, row)) {
+                    appendEntry(slotOffset, key, row);
+                }
+                markHot(slotOffset);
             }
         } finally {
             lock.unlockWrite(stamp);
         }
+    }
+
+    private void markHot(long slotOffset) {
+        buckets.set(JAVA_LONG, slotOffset, buckets.get(JAVA_LONG, slotOffset) | HOT_FLAG);
+    }
+
+    /** Returns false if {@code visitor} did. */
+    boolean visitHotKeys(Predicate<RowKey> visitor) {
+        for (long offset = 0; offset < (long) bucketCount * BUCKET_BYTES; offset += Long.BYTES) {
+            boolean isHotSlot = offset % BUCKET_BYTES != 0 && (buckets.get(JAVA_LONG, offset) & HOT_FLAG) != 0;
+            RowKey key = isHotSlot ? findKey(offset) : null;
+            if (key != null && !visitor.test(key)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Returns null if the slot has no entry, or if a write interferes. */
+    private @Nullable RowKey findKey(long slotOffset) {
+        long stamp = lock.tryOptimisticRead();
+        long position = readPosition(slotOffset);
+        RowKey key = entries.hasEntry(position) ? entries.readKey(position) : null;
+        return lock.validate(stamp) ? key : null;
+    }
+
+    /** Like {@link #isUnchangedSince} without the lock, and false if a write interferes. */
+    boolean validateUnchangedSince(RowKey key, long sequence) {
+        long stamp = lock.tryOptimisticRead();
+        return isUnchangedSince(key, sequence) && lock.validate(stamp);
     }
 
     private boolean isUnchangedSince(RowKey key, long sequence) {
@@ -209,7 +256,7 @@ final class CacheShard {
     }
 
     private static boolean hasHashOf(long slot, RowKey key) {
-        return ((slot ^ key.hash) & ~POSITION_MASK) == 0;
+        return ((slot ^ key.hash) & HASH_MASK) == 0;
     }
 
     /** Returns an empty slot, or else a ghost that depends on the hash, or else the slot of the oldest entry. */
@@ -237,7 +284,7 @@ final class CacheShard {
     }
 
     private void writeSlot(long slotOffset, RowKey key, long position) {
-        buckets.set(JAVA_LONG, slotOffset, (key.hash & ~POSITION_MASK) | position);
+        buckets.set(JAVA_LONG, slotOffset, (key.hash & HASH_MASK) | position);
     }
 
     private long getBucketOffset(RowKey key) {

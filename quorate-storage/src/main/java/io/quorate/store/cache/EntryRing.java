@@ -135,7 +135,7 @@ final class EntryRing {
         return row;
     }
 
-    /** Returns the key of an entry that satisfies {@link #hasEntry}. No append may run meanwhile. */
+    /** Returns the key of an entry that satisfies {@link #hasEntry}. */
     RowKey readKey(long position) {
         long offset = getOffset(position);
         long keyHeader = memory.get(JAVA_LONG_UNALIGNED, offset) >>> Short.SIZE;

@@ -1,5 +1,6 @@
 package io.quorate.store.cache;
 
+import java.util.function.Predicate;
 import io.quorate.platform.NativeMemory;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +58,20 @@ public final class RowCache implements AutoCloseable {
 
     public long getUsedBytes() {
         return Arrays.stream(shards).mapToLong(CacheShard::getUsedBytes).sum();
+    }
+
+    /** Returns true only if no write to {@code key} that precedes this call has a higher number than {@code sequence}. */
+    public boolean isUnchangedSince(RowKey key, long sequence) {
+        return selectShard(key).validateUnchangedSince(key, sequence);
+    }
+
+    /** Passes the keys of the rows that were used again after they were cached to {@code visitor}, until it returns false. */
+    public void visitHotKeys(Predicate<RowKey> visitor) {
+        for (CacheShard shard : shards) {
+            if (!shard.visitHotKeys(visitor)) {
+                return;
+            }
+        }
     }
 
     private CacheShard selectShard(RowKey key) {

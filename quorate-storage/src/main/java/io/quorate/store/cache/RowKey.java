@@ -16,4 +16,12 @@ public final class RowKey {
         this.bytes = bytes;
         hash = Hashing.komihash5_0().hashBytesToLong(bytes) + columnFamilyId * ID_MULTIPLIER;
     }
+
+    public int getColumnFamilyId() {
+        return columnFamilyId;
+    }
+
+    public byte[] getBytes() {
+        return bytes;
+    }
 }

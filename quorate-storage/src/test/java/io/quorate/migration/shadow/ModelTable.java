@@ -154,6 +154,9 @@ record ModelTable(TableDefinition definition) {
             try (ReadView view = store.openReadView();
                     Cursor cursor = view.openCursor(index.keyspaceId(), null, null, false)) {
                 while (cursor.next()) {
+                    if (index.isPrimary()) {
+                        assertThat(view.get(index.keyspaceId(), cursor.getKey())).as("cached row").isEqualTo(cursor.getValue());
+                    }
                     actual.put(
                             HexFormat.of().formatHex(cursor.getKey()),
                             index.isPrimary()

@@ -52,6 +52,22 @@ class RowCacheTest {
     }
 
     @Test
+    void listsOnlyTheKeysThatWereUsedAgain() {
+        for (int id = 1; id <= 4; id++) {
+            cache.recordWrite(createKey(id, id), OLD_ROW, id);
+        }
+        cache.findRow(createKey(1, 1), 4);
+        cache.recordWrite(createKey(2, 2), NEW_ROW, 5);
+        cache.findRow(createKey(3, 3), 5);
+        cache.recordWrite(createKey(3, 3), null, 6);
+
+        Map<Integer, Integer> hotIds = new HashMap<>();
+        cache.visitHotKeys(key -> hotIds.put(key.getColumnFamilyId(), ByteBuffer.wrap(key.getBytes()).getInt()) == null);
+
+        assertThat(hotIds).isEqualTo(Map.of(1, 1, 2, 2));
+    }
+
+    @Test
     void removesRowThatGrowsTooLarge() {
         cache.recordWrite(KEY, OLD_ROW, 1);
         cache.recordWrite(KEY, new byte[1 << 20], 2);
