@@ -36,7 +36,12 @@ public record DirectStoreReader(Store store) implements StoreReader {
     public CompletableFuture<@Nullable List<Map.Entry<byte[], byte[]>>> startScan(
             ReadView view, long keyspaceId, ScanRange range, int maxEntryCount) {
         RangeLookup lookup = view.startScan(
-                keyspaceId, range.start(), range.end(), range.descending(), maxEntryCount, EventLoopReaders.findCurrent());
+                keyspaceId,
+                range.start(),
+                range.end(),
+                range.descending(),
+                maxEntryCount,
+                EventLoopReaders.findCurrent());
         if (lookup.getState() != Lookup.State.COMPLETE) {
             store.recordCacheMiss(keyspaceId, range.start(), true);
         }

@@ -48,7 +48,8 @@ final class HotKeyFile {
     void saveKeysIfDue(StoreVersion version) {
         long previousNanos = lastSaveNanos.get();
         long nowNanos = System.nanoTime();
-        if (nowNanos - previousNanos >= SAVE_INTERVAL.toNanos() && lastSaveNanos.compareAndSet(previousNanos, nowNanos)) {
+        if (nowNanos - previousNanos >= SAVE_INTERVAL.toNanos()
+                && lastSaveNanos.compareAndSet(previousNanos, nowNanos)) {
             saveKeys(version);
         }
     }
@@ -109,7 +110,10 @@ final class HotKeyFile {
                     reader.waitForReads();
                 }
             }
-            LOG.info("read the hot rows: key_count={}, duration_ms={}", keyCount, Duration.ofNanos(System.nanoTime() - startNanos).toMillis());
+            LOG.info(
+                    "read the hot rows: key_count={}, duration_ms={}",
+                    keyCount,
+                    Duration.ofNanos(System.nanoTime() - startNanos).toMillis());
         } catch (IOException | RuntimeException e) {
             LOG.info("stopped reading the hot rows of {}: key_count={}: {}", path, keyCount, e.toString());
         }

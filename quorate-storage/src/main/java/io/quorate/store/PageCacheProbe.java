@@ -7,7 +7,13 @@ import io.quorate.store.payload.StoreException;
  * DiskReadDetector}. Probes occur only while misses do, so they also keep {@code hotKeys} current. Takes over one
  * reference to {@code version}.
  */
-record PageCacheProbe(StoreVersion version, DiskReadDetector detector, HotKeyFile hotKeys, long keyspaceId, byte[] key, boolean isSeek)
+record PageCacheProbe(
+        StoreVersion version,
+        DiskReadDetector detector,
+        HotKeyFile hotKeys,
+        long keyspaceId,
+        byte[] key,
+        boolean isSeek)
         implements Runnable {
     @Override
     public void run() {

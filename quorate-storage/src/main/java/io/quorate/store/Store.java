@@ -1,6 +1,5 @@
 package io.quorate.store;
 
-import java.util.concurrent.CompletableFuture;
 import io.quorate.base.Futures;
 import io.quorate.platform.NativeMemory;
 import io.quorate.store.catalog.Catalog;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;

@@ -230,7 +230,8 @@ final class Tables {
                 && current != null
                 && sourceName.equals(getPrimaryName(conversion.source()))
                 && getPrimaryName(current).equals(getPrimaryName(conversion.target()))) {
-            List<Keyspace> keyspaces = database.getKeyspaces().openKeyspaces(List.of(sourceName, getPrimaryName(current)));
+            List<Keyspace> keyspaces =
+                    database.getKeyspaces().openKeyspaces(List.of(sourceName, getPrimaryName(current)));
             keyspaces.getLast().inheritCachedRows(keyspaces.getFirst(), conversion);
         }
     }

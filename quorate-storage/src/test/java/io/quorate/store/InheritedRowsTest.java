@@ -87,7 +87,8 @@ class InheritedRowsTest {
             writeRandomRows(random);
             applier.replaceTable(target, 0);
             applier.setCaptureHook(target.id(), null);
-            rows.replaceAll((_, row) -> Stream.concat(Stream.of(row), Stream.of((Object) null)).toArray());
+            rows.replaceAll((_, row) ->
+                    Stream.concat(Stream.of(row), Stream.of((Object) null)).toArray());
             writeRandomRows(random);
             applier.writeBatch();
         }
@@ -115,7 +116,10 @@ class InheritedRowsTest {
                 long keyspaceId = table.primaryKey().keyspaceId();
                 byte[] key = encodeKey(table, id);
                 RowLookup lookup = usesLookup ? view.startLookup(keyspaceId, key, null) : null;
-                assertThat(lookup != null && lookup.getState() == Lookup.State.COMPLETE ? lookup.getRow() : view.get(keyspaceId, key))
+                assertThat(
+                                lookup != null && lookup.getState() == Lookup.State.COMPLETE
+                                        ? lookup.getRow()
+                                        : view.get(keyspaceId, key))
                         .as("row %d at index %d", id, view.getAppliedIndex())
                         .isEqualTo(view.getStored(keyspaceId, key));
             }
@@ -135,8 +139,10 @@ class InheritedRowsTest {
         if (row != null || previous != null) {
             RowCodec codec = new RowCodec(fixture.getTable());
             WriteEntryBuilder entry = fixture.startWrite(0);
-            entry.addRowChange(previous == null ? null : codec.encodeRow(previous), row == null ? null : codec.encodeRow(row));
-            assertThat(applier.apply(applier.getCurrentIndex(), entry.build(null))).isEqualTo(ApplyResult.APPLIED);
+            entry.addRowChange(
+                    previous == null ? null : codec.encodeRow(previous), row == null ? null : codec.encodeRow(row));
+            assertThat(applier.apply(applier.getCurrentIndex(), entry.build(null)))
+                    .isEqualTo(ApplyResult.APPLIED);
         }
     }
 
@@ -144,13 +150,17 @@ class InheritedRowsTest {
     private TableDefinition buildTarget(int keyColumnId) {
         TableDefinition source = fixture.getTable();
         Column added = Column.of(source.nextColumnId(), "added" + source.nextColumnId(), ColumnType.INT, true);
-        TableDefinition target = source.withColumns(Stream.concat(source.columns().stream(), Stream.of(added)).toList())
+        TableDefinition target = source.withColumns(Stream.concat(source.columns().stream(), Stream.of(added))
+                        .toList())
                 .withIndexes(List.of(new IndexDefinition(
                         IndexDefinition.UNASSIGNED, IndexDefinition.PRIMARY_NAME, true, List.of(keyColumnId))))
                 .assignKeyspaceIds(applier::allocateKeyspaceId);
         ShadowHook hook = new ShadowHook(
-                new LayoutConversion(source, target, () -> new RowConverter(source, target, ZoneOffset.UTC, ConversionVersion.V3)),
-                store.openKeyspaces(List.of(new KeyspaceName.Index(target.primaryKey().keyspaceId()))).getFirst());
+                new LayoutConversion(
+                        source, target, () -> new RowConverter(source, target, ZoneOffset.UTC, ConversionVersion.V3)),
+                store.openKeyspaces(List.of(
+                                new KeyspaceName.Index(target.primaryKey().keyspaceId())))
+                        .getFirst());
         RowCodec codec = new RowCodec(source);
         rows.values().forEach(row -> hook.captureChange(applier.getBatch(), new byte[0], null, codec.encodeRow(row)));
         applier.setCaptureHook(source.id(), hook);

@@ -3,10 +3,11 @@ package io.quorate.node.metrics;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.quorate.platform.BlockReadStatistics;
+import io.quorate.sql.session.SuspensionStatistics;
 import java.util.Locale;
 import java.util.function.LongSupplier;
 
-/** Exports {@link BlockReadStatistics}. */
+/** Exports {@link BlockReadStatistics} and {@link SuspensionStatistics}. */
 public final class BlockReadMetrics {
     private BlockReadMetrics() {}
 
@@ -26,6 +27,16 @@ public final class BlockReadMetrics {
                 "quorate_block_read_batches_total",
                 "Submissions of direct reads to the kernel",
                 BlockReadStatistics::getBatchCount);
+        registerCounter(
+                registry,
+                "quorate_statement_read_waits_total",
+                "Waits of statements for direct reads, on their event loops",
+                SuspensionStatistics::getReadWaitCount);
+        registerCounter(
+                registry,
+                "quorate_statement_blocking_reads_total",
+                "Statements that moved to a worker thread to read from the disk",
+                SuspensionStatistics::getBlockingReadCount);
         CounterWithCallback.builder()
                 .name("quorate_block_read_failures_total")
                 .help("Direct reads that failed, and were repeated on a worker thread")

@@ -107,7 +107,13 @@ final class StatementRunner {
                 results.discardRows();
                 memory.releaseWorkingBytes();
                 CompletableFuture<?> condition = suspension.getCondition();
+                if (reads != null && reads.isSuspended()) {
+                    SuspensionStatistics.READ_WAITS.increment();
+                }
                 if (condition == null) {
+                    if (!control.needsAdmission()) {
+                        SuspensionStatistics.BLOCKING_READS.increment();
+                    }
                     moveToWorker();
                     return;
                 }

@@ -1,15 +1,15 @@
 package io.quorate.migration.shadow;
 
-import io.quorate.schema.RowExpressions;
-import io.quorate.store.LayoutConversion;
 import static java.util.Objects.requireNonNull;
 
 import io.quorate.migration.shadow.ShadowLayout.Part;
+import io.quorate.schema.RowExpressions;
 import io.quorate.schema.TableDefinition;
 import io.quorate.store.Applier;
 import io.quorate.store.Batch;
 import io.quorate.store.CaptureHook;
 import io.quorate.store.Keyspace;
+import io.quorate.store.LayoutConversion;
 import io.quorate.store.PendingCheck;
 import io.quorate.store.ReadView;
 import io.quorate.store.ReplyBarrier;
@@ -371,7 +371,8 @@ final class Capture implements CaptureHook {
     @Override
     public @Nullable LayoutConversion findCheapConversion() {
         ShadowPlan plan = environment.plan();
-        return RowExpressions.ofChange(plan.source(), plan.target(), plan.conversionVersion()).isEmpty()
+        return RowExpressions.ofChange(plan.source(), plan.target(), plan.conversionVersion())
+                        .isEmpty()
                 ? new LayoutConversion(plan.source(), plan.target(), plan::createConverter)
                 : null;
     }

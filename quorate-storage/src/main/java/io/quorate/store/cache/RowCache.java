@@ -1,8 +1,8 @@
 package io.quorate.store.cache;
 
-import java.util.function.Predicate;
 import io.quorate.platform.NativeMemory;
 import java.util.Arrays;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -155,7 +155,9 @@ record ModelTable(TableDefinition definition) {
                     Cursor cursor = view.openCursor(index.keyspaceId(), null, null, false)) {
                 while (cursor.next()) {
                     if (index.isPrimary()) {
-                        assertThat(view.get(index.keyspaceId(), cursor.getKey())).as("cached row").isEqualTo(cursor.getValue());
+                        assertThat(view.get(index.keyspaceId(), cursor.getKey()))
+                                .as("cached row")
+                                .isEqualTo(cursor.getValue());
                     }
                     actual.put(
                             HexFormat.of().formatHex(cursor.getKey()),

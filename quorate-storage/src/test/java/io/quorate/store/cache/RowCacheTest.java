@@ -62,7 +62,9 @@ class RowCacheTest {
         cache.recordWrite(createKey(3, 3), null, 6);
 
         Map<Integer, Integer> hotIds = new HashMap<>();
-        cache.visitHotKeys(key -> hotIds.put(key.getColumnFamilyId(), ByteBuffer.wrap(key.getBytes()).getInt()) == null);
+        cache.visitHotKeys(key -> hotIds.put(
+                        key.getColumnFamilyId(), ByteBuffer.wrap(key.getBytes()).getInt())
+                == null);
 
         assertThat(hotIds).isEqualTo(Map.of(1, 1, 2, 2));
     }
