@@ -310,8 +310,8 @@ public final class Node implements AutoCloseable {
 
     private SqlEngine createSqlEngine(DdlService ddlService) {
         CommitService commits = driver.getCommitService();
-        SqlEngine engine = resources.register(
-                new SqlEngine(store, new DirectStoreReader(store, () -> null), commits, ddlService, binaryLog));
+        SqlEngine engine =
+                resources.register(new SqlEngine(store, new DirectStoreReader(store), commits, ddlService, binaryLog));
         driver.getReplica().addStateListener(() -> {
             if (commits.getWritableEpoch() == CommitService.NO_EPOCH) {
                 engine.handleStepDown();
