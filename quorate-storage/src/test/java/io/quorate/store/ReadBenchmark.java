@@ -71,7 +71,9 @@ final class ReadBenchmark implements AutoCloseable {
         ReadDataset dataset = ReadDataset.openOrCreate(Path.of(arguments[0]), Integer.parseInt(arguments[1]));
         try (ReadBenchmark benchmark = new ReadBenchmark(dataset)) {
             benchmark.table.indexes().forEach(index -> System.out.println(benchmark.describeLevels(index)));
-            var _ = benchmark.measureScenario(ReadScenario.parse(WARM_UP));
+            for (String path : scenarios.stream().map(scenario -> scenario.getText("path")).distinct().toList()) {
+                var _ = benchmark.measureScenario(ReadScenario.parse(WARM_UP + ",path=" + path));
+            }
             for (int i = 0; i < scenarios.size(); i++) {
                 System.out.println(labels.get(i) + ": " + benchmark.reportScenario(scenarios.get(i)));
             }
@@ -87,7 +89,7 @@ final class ReadBenchmark implements AutoCloseable {
         }
         Measurement cached = controls.get(control);
         ReadUsage usage = result.usage();
-        double readsPerRequest = (double) usage.blockReadCount() / result.getRequestCount();
+        double readsPerRequest = (double) usage.countBlockReads() / result.getRequestCount();
         return ("requests_per_second=%.0f cpu_us=%.1f cached_cpu_us=%.1f miss_cpu_us=%.1f"
                         + " miss_machine_cpu_us=%.1f reads_per_request=%.2f reads_per_row=%.2f bytes_per_row=%.0f bytes_per_read=%.0f point_us=%s range_us=%s")
                 .formatted(
@@ -97,9 +99,9 @@ final class ReadBenchmark implements AutoCloseable {
                         (result.getCpuMicrosPerRequest() - cached.getCpuMicrosPerRequest()) / readsPerRequest,
                         (result.getMachineMicrosPerRequest() - cached.getMachineMicrosPerRequest()) / readsPerRequest,
                         readsPerRequest,
-                        (double) usage.blockReadCount() / result.rowCount(),
+                        (double) usage.countBlockReads() / result.rowCount(),
                         (double) usage.diskBytes() / result.rowCount(),
-                        (double) usage.diskBytes() / usage.blockReadCount(),
+                        (double) usage.diskBytes() / usage.countBlockReads(),
                         formatPercentiles(result.pointNanos()),
                         formatPercentiles(result.rangeNanos()));
     }
@@ -150,11 +152,15 @@ final class ReadBenchmark implements AutoCloseable {
 
     private Function<ReadPath.Listener, ReadPath> selectPath(ReadScenario scenario) {
         return switch (scenario.getText("path")) {
+            case "lookup" -> {
+                store.prepareLookups();
+                yield listener -> new LookupReadPath(store, listener);
+            }
             case "worker" -> listener -> new BlockingReadPath(store, workers, listener);
             case "loop" -> listener -> new BlockingReadPath(store, Runnable::run, listener);
             default ->
                 throw new IllegalArgumentException(
-                        "path=%s, expected worker or loop".formatted(scenario.getText("path")));
+                        "path=%s, expected lookup, worker or loop".formatted(scenario.getText("path")));
         };
     }
 

@@ -13,9 +13,9 @@ class ReadBenchmarkTest {
     private static final String SHORT_RUN = "rate=0,loops=1,range_percent=50,millis=300";
 
     @Test
-    void acceptsResultsOfBothPaths(@TempDir Path directory) throws Exception {
+    void acceptsResultsOfEveryPath(@TempDir Path directory) throws Exception {
         try (ReadBenchmark benchmark = new ReadBenchmark(ReadDataset.openOrCreate(directory, 3000))) {
-            for (String path : new String[] {"worker", "loop"}) {
+            for (String path : new String[] {"lookup", "worker", "loop"}) {
                 assertThat(benchmark
                                 .measureScenario(ReadScenario.parse(SHORT_RUN + ",path=" + path))
                                 .getRequestCount())

@@ -8,7 +8,7 @@ import java.util.Map;
 record ReadScenario(Map<String, String> settings) {
     /** A {@code rate} of 0 saturates the path. A {@code keys} of 0 stands for all rows. */
     private static final Map<String, String> DEFAULTS = Map.of(
-            "path", "worker",
+            "path", "lookup",
             "rate", "12500",
             "loops", "4",
             "connections", "128",

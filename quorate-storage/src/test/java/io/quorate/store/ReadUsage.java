@@ -1,6 +1,7 @@
 package io.quorate.store;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.quorate.platform.BlockReadStatistics;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -13,9 +14,9 @@ import java.util.stream.Collectors;
  * The kernel's counters for this process, or their differences.
  *
  * @param machineCpuNanos includes interrupts and other processes
- * @param blockReadCount the read system calls, of which the page cache serves a few
+ * @param readCallCount the read system calls, of which the page cache serves a few
  */
-record ReadUsage(long elapsedNanos, long cpuNanos, long machineCpuNanos, long blockReadCount, long diskBytes) {
+record ReadUsage(long elapsedNanos, long cpuNanos, long machineCpuNanos, long readCallCount, long asynchronousReadCount, long diskBytes) {
     private static final long NANOS_PER_TICK = 10_000_000;
 
     /** The idle, iowait and steal fields of /proc/stat. The others are sampled, and miss short bursts. */
@@ -38,7 +39,13 @@ record ReadUsage(long elapsedNanos, long cpuNanos, long machineCpuNanos, long bl
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime(),
                 nowNanos * (cpuLines.size() - 1) - idleTicks * NANOS_PER_TICK,
                 counters.get("syscr"),
+ BlockReadStatistics.getReadCount(),
                 counters.get("read_bytes"));
+    }
+
+    /** The read system calls of the asynchronous path are those of its eventfd. */
+    long countBlockReads() {
+        return asynchronousReadCount > 0 ? asynchronousReadCount : readCallCount;
     }
 
     ReadUsage subtract(ReadUsage earlier) {
@@ -46,7 +53,8 @@ record ReadUsage(long elapsedNanos, long cpuNanos, long machineCpuNanos, long bl
                 elapsedNanos - earlier.elapsedNanos,
                 cpuNanos - earlier.cpuNanos,
                 machineCpuNanos - earlier.machineCpuNanos,
-                blockReadCount - earlier.blockReadCount,
+                readCallCount - earlier.readCallCount,
+ asynchronousReadCount - earlier.asynchronousReadCount,
                 diskBytes - earlier.diskBytes);
     }
 }
