@@ -20,10 +20,9 @@ import java.lang.invoke.MethodHandle;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
 
-/** Makes the lookups of a SELECT on the event loop, and continues in their callbacks. Fails if one needs a worker. */
+/** Makes the lookups of a SELECT on the event loop, and continues in their callbacks.  */
 final class LookupReadPath implements ReadPath {
     private static final int SLOT_COUNT = 128;
     private static final int POLLIN = 1;
@@ -42,9 +41,14 @@ final class LookupReadPath implements ReadPath {
     private final IndexDefinition index;
     private final KeyCodec indexKeys;
     private final Listener listener;
+    private final BlockingReadPath blockingPath;
+    private final LongAdder blockingCount;
     private Throwable failure;
 
-    LookupReadPath(Store store, Listener listener) {
+    /** {@code blockingCount} counts the requests that need blocking reads, which it makes on the loop. */
+    LookupReadPath(Store store, LongAdder blockingCount, Listener listener) {
+        this.blockingCount = blockingCount;
+        blockingPath = new BlockingReadPath(store, Runnable::run, listener);
         this.store = store;
         this.listener = listener;
         table = ReadDataset.getTable(store);
@@ -78,12 +82,7 @@ final class LookupReadPath implements ReadPath {
                 false,
                 ReadDataset.RANGE_LIMIT,
                 reader);
-        runAfter(
-                scan.getCompletion(),
-                () -> readRows(
-                        request,
-                        view,
-                        scan.getEntries().stream()
+        runAfter(request, view, List.of(scan), () -> readRows(request, view, scan.getEntries().stream()
                                 .map(entry -> extractPrimaryKey(entry.getKey()))
                                 .toList()));
     }
@@ -93,29 +92,45 @@ final class LookupReadPath implements ReadPath {
         return Arrays.copyOfRange(indexKey, start, indexKey.length);
     }
 
-    /** Closes {@code view}. */
     private void readRows(Request request, ReadView view, List<byte[]> primaryKeys) {
         List<RowLookup> lookups = new ArrayList<>();
-        try (view) {
-            primaryKeys.forEach(
-                    key -> lookups.add(view.startLookup(table.primaryKey().keyspaceId(), key, reader)));
+        for (byte[] key : primaryKeys) {
+            lookups.add(view.startLookup(table.primaryKey().keyspaceId(), key, reader));
         }
-        runAfter(
-                CompletableFuture.allOf(
-                        lookups.stream().map(Lookup::getCompletion).toArray(CompletableFuture<?>[]::new)),
-                () -> listener.completeRequest(
-                        request,
-                        lookups.stream()
-                                .map(RowLookup::getRow)
-                                .filter(Objects::nonNull)
-                                .toList()));
+        runAfter(request, view, lookups, () -> {
+            view.close();
+            List<byte[]> rows = new ArrayList<>();
+            for (RowLookup lookup : lookups) {
+                if (lookup.getRow() != null) {
+                    rows.add(lookup.getRow());
+                }
+            }
+            listener.completeRequest(request, rows);
+        });
     }
 
-    private void runAfter(CompletableFuture<?> condition, Runnable action) {
-        var _ = condition.thenRun(action).exceptionally(cause -> {
-            failure = cause;
-            return null;
-        });
+    /** Runs {@code action} once all of {@code lookups} have results, or else repeats the request with blocking reads. */
+    private void runAfter(Request request, ReadView view, List<? extends Lookup> lookups, Runnable action) {
+        boolean isComplete = true;
+        for (Lookup lookup : lookups) {
+            if (lookup.getState() == Lookup.State.PENDING) {
+                var _ = lookup.getCompletion()
+                        .thenRun(() -> runAfter(request, view, lookups, action))
+                        .exceptionally(cause -> {
+                            failure = cause;
+                            return null;
+                        });
+                return;
+            }
+            isComplete &= lookup.getState() == Lookup.State.COMPLETE;
+        }
+        if (isComplete) {
+            action.run();
+        } else {
+            view.close();
+            blockingCount.increment();
+            blockingPath.startRequest(request);
+        }
     }
 
     @Override

@@ -18,6 +18,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -36,7 +37,7 @@ final class ReadBenchmark implements AutoCloseable {
     private static final String WARM_UP = "rate=0,millis=4000";
 
     /** The latencies are sorted. */
-    record Measurement(ReadUsage usage, long[] pointNanos, long[] rangeNanos, long rowCount) {
+    record Measurement(ReadUsage usage, long[] pointNanos, long[] rangeNanos, long rowCount, long blockingCount) {
         int getRequestCount() {
             return pointNanos.length + rangeNanos.length;
         }
@@ -54,6 +55,7 @@ final class ReadBenchmark implements AutoCloseable {
             Executors.newCachedThreadPool(Thread.ofPlatform().name("worker-", 1).factory());
     private final ScheduledExecutorService evictor = Executors.newSingleThreadScheduledExecutor();
     private final Map<ReadScenario, Measurement> controls = new HashMap<>();
+    private final LongAdder blockingCount = new LongAdder();
     private final ReadDataset dataset;
     private final Store store;
     private final TableDefinition table;
@@ -91,7 +93,7 @@ final class ReadBenchmark implements AutoCloseable {
         ReadUsage usage = result.usage();
         double readsPerRequest = (double) usage.countBlockReads() / result.getRequestCount();
         return ("requests_per_second=%.0f cpu_us=%.1f cached_cpu_us=%.1f miss_cpu_us=%.1f"
-                        + " miss_machine_cpu_us=%.1f reads_per_request=%.2f reads_per_row=%.2f bytes_per_row=%.0f bytes_per_read=%.0f point_us=%s range_us=%s")
+                        + " miss_machine_cpu_us=%.1f reads_per_request=%.2f reads_per_row=%.2f bytes_per_row=%.0f bytes_per_read=%.0f point_us=%s range_us=%s blocking_lookups=%d")
                 .formatted(
                         result.getRequestCount() * 1e9 / usage.elapsedNanos(),
                         result.getCpuMicrosPerRequest(),
@@ -103,7 +105,7 @@ final class ReadBenchmark implements AutoCloseable {
                         (double) usage.diskBytes() / result.rowCount(),
                         (double) usage.diskBytes() / usage.countBlockReads(),
                         formatPercentiles(result.pointNanos()),
-                        formatPercentiles(result.rangeNanos()));
+                        formatPercentiles(result.rangeNanos()), result.blockingCount());
     }
 
     private Measurement measureAfterWarmUp(ReadScenario scenario)
@@ -144,7 +146,7 @@ final class ReadBenchmark implements AutoCloseable {
                     usage,
                     mergeLatencies(results.stream().map(ReadLoop.Result::pointNanos)),
                     mergeLatencies(results.stream().map(ReadLoop.Result::rangeNanos)),
-                    results.stream().mapToLong(ReadLoop.Result::rowCount).sum());
+                    results.stream().mapToLong(ReadLoop.Result::rowCount).sum(), blockingCount.sumThenReset());
         } finally {
             evictions.cancel(false);
         }
@@ -154,7 +156,7 @@ final class ReadBenchmark implements AutoCloseable {
         return switch (scenario.getText("path")) {
             case "lookup" -> {
                 store.prepareLookups();
-                yield listener -> new LookupReadPath(store, listener);
+                yield listener -> new LookupReadPath(store, blockingCount, listener);
             }
             case "worker" -> listener -> new BlockingReadPath(store, workers, listener);
             case "loop" -> listener -> new BlockingReadPath(store, Runnable::run, listener);
