@@ -83,6 +83,7 @@ class LookupFallbackTest {
     void leavesFileWithRangeDeletionToRocksDb() throws RocksDBException {
         try (LookupScenario scenario = createScenario(64 << 10, 16 << 20)) {
             Keyspace keyspace = scenario.getKeyspace(1);
+            scenario.writeBatch(1000, true);
             Database database = scenario.store.getGeneration().database();
             keyspace.getRocksDb()
                     .deleteRange(

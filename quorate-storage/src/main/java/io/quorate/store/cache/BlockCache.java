@@ -33,13 +33,13 @@ public final class BlockCache implements AutoCloseable {
 
     /** Replaces the contents of {@code target} with the block, and returns whether it was cached. */
     public boolean copyBlock(long id, ByteWriter target) {
-        return copyBytes(id, 0, Integer.MAX_VALUE, target);
+        return copyParts(id, 0, Integer.MAX_VALUE, target);
     }
 
-    /** Like {@link #copyBlock}, but only up to {@code length} bytes from {@code offset} on are copied, to that offset. */
-    public boolean copyBytes(long id, int offset, int length, ByteWriter target) {
+    /** Like {@link #copyBlock}, but copies only up to {@code length} bytes from {@code offset} on, and the last eight. */
+    public boolean copyParts(long id, int offset, int length, ByteWriter target) {
         long hash = computeHash(id);
-        return selectShard(hash).copyBytes(id, hash, offset, length, target);
+        return selectShard(hash).copyParts(id, hash, offset, length, target);
     }
 
     /** Caches a block, unless it is too large or another thread is changing its shard. */

@@ -7,6 +7,8 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import io.quorate.base.ByteWriter;
 import io.quorate.platform.NativeMemory;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteOrder;
 import java.util.concurrent.locks.StampedLock;
 
 /**
@@ -17,6 +19,7 @@ import java.util.concurrent.locks.StampedLock;
  * were appended before it. The ring holds each block after its length.
  */
 final class BlockShard {
+    private static final ValueLayout.OfLong BIG_ENDIAN_LONG = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
     private static final int BUCKET_BYTES = NativeMemory.CACHE_LINE_BYTES;
     private static final int SLOT_BYTES = 2 * Long.BYTES;
     /** Fills a quarter of the slots with blocks of 4 KiB. */
@@ -48,7 +51,7 @@ final class BlockShard {
         endPosition = 2 * capacity;
     }
 
-    boolean copyBytes(long id, long hash, int offset, int length, ByteWriter target) {
+    boolean copyParts(long id, long hash, int offset, int length, ByteWriter target) {
         for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
             long stamp = lock.tryOptimisticRead();
             if (stamp == 0) {
@@ -80,6 +83,10 @@ final class BlockShard {
         if (offset < blockBytes) {
             int count = Math.min(length, blockBytes - offset);
             MemorySegment.copy(ring, JAVA_BYTE, start + Integer.BYTES + offset, target.array(), offset, count);
+        }
+        if (blockBytes >= Long.BYTES) {
+            target.truncate(blockBytes - Long.BYTES);
+            target.writeLong(ring.get(BIG_ENDIAN_LONG, start + Integer.BYTES + target.length()));
         }
     }
 

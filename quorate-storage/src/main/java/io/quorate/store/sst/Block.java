@@ -3,6 +3,7 @@ package io.quorate.store.sst;
 import static io.quorate.store.sst.SstFormat.readFixedInt;
 
 import io.quorate.base.ByteReader;
+import io.quorate.store.entry.KeyPrefix;
 import java.util.Arrays;
 
 /** The entries of an uncompressed data or index block, and its restart points, at which keys are stored whole. */
@@ -43,34 +44,56 @@ final class Block {
 
     /** Returns the entries from a restart point to the end of the block. */
     ByteReader readEntries(int restartNumber) {
-        int offset = start + readFixedInt(array, entriesEnd + restartNumber * Integer.BYTES);
+        int offset = getRestartOffset(restartNumber);
         return new ByteReader(array, offset, entriesEnd - offset);
     }
 
     /** Throws unless every entry of this index block is a restart point, which the first shows. */
-    Block checkIndexRestarts(EntryFormat format) {
+    void checkIndexRestarts(EntryFormat format) {
         ByteReader entries = readEntries();
         var _ = format.readIndexEntry(entries);
         if (entries.position() != (restartCount > 1 ? readEntries(1).position() : entriesEnd)) {
             throw new IllegalArgumentException("an index restart interval above 1 is not supported");
         }
-        return this;
     }
 
     /** Returns the number of restart points whose keys, without their trailers, are below {@code key}. */
     int countRestartsBelow(byte[] key, EntryFormat format) {
+        long keyPrefix = KeyPrefix.readPrefix(key, 0, key.length);
         int low = 0;
         for (int high = restartCount; low < high; ) {
             int middle = (low + high) >>> 1;
-            ByteReader entry = readEntries(middle);
-            int keyLength = format.readWholeKeyLength(entry) - format.keyTrailerBytes();
-            int keyStart = entry.skip(keyLength);
-            if (Arrays.compareUnsigned(array, keyStart, keyStart + keyLength, key, 0, key.length) < 0) {
+            if (isRestartBelow(middle, key, keyPrefix, format)) {
                 low = middle + 1;
             } else {
                 high = middle;
             }
         }
         return low;
+    }
+
+    private boolean isRestartBelow(int restartNumber, byte[] key, long keyPrefix, EntryFormat format) {
+        int offset = getRestartOffset(restartNumber);
+        int keyLength = array[offset + 1];
+        int keyStart = offset + 2;
+        if (keyLength < 0) {
+            ByteReader entry = readEntries(restartNumber);
+            keyLength = format.readWholeKeyLength(entry);
+            keyStart = entry.position();
+        } else if (format.hasValueLengths()) {
+            while (array[keyStart] < 0) {
+                keyStart++;
+            }
+            keyStart++;
+        }
+        keyLength -= format.keyTrailerBytes();
+        long prefix = KeyPrefix.readPrefix(array, keyStart, keyLength);
+        return prefix != keyPrefix
+                ? Long.compareUnsigned(prefix, keyPrefix) < 0
+                : Arrays.compareUnsigned(array, keyStart, keyStart + keyLength, key, 0, key.length) < 0;
+    }
+
+    private int getRestartOffset(int restartNumber) {
+        return start + readFixedInt(array, entriesEnd + restartNumber * Integer.BYTES);
     }
 }

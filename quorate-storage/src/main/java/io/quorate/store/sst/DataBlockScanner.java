@@ -4,6 +4,7 @@ import static io.quorate.store.sst.SstFormat.KEY_TRAILER_BYTES;
 
 import io.quorate.base.ByteReader;
 import io.quorate.base.ByteWriter;
+import io.quorate.store.entry.KeyPrefix;
 import io.quorate.store.entry.KeyRange;
 import io.quorate.store.entry.SortedRun.Entry;
 import java.util.ArrayDeque;
@@ -61,6 +62,7 @@ final class DataBlockScanner {
         KeyRange range = query.range();
         ByteReader source =
                 block.readEntries(Math.max(0, block.countRestartsBelow(range.start(), EntryFormat.DATA) - 1));
+        long startPrefix = KeyPrefix.readPrefix(range.start(), 0, range.start().length);
         while (source.hasRemaining()) {
             key.truncate(source.readVarInt());
             int suffixLength = source.readVarInt();
@@ -68,7 +70,10 @@ final class DataBlockScanner {
             key.writeShortBytes(source.array(), source.skip(suffixLength), suffixLength);
             int valueStart = source.skip(valueLength);
             int keyLength = key.length() - KEY_TRAILER_BYTES;
-            if (range.isBelowStart(key.array(), 0, keyLength)) {
+            long prefix = KeyPrefix.readPrefix(key.array(), 0, keyLength);
+            if (prefix != startPrefix
+                    ? Long.compareUnsigned(prefix, startPrefix) < 0
+                    : range.isBelowStart(key.array(), 0, keyLength)) {
                 continue;
             }
             if (!range.isBelowEnd(key.array(), 0, keyLength)) {

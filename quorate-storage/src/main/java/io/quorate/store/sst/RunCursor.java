@@ -138,6 +138,9 @@ final class RunCursor implements SortedRun, BlockReader.Callback {
         try {
             ByteReader contents =
                     current.decoder().decodeBlock(handle, buffers.block().array(), 0, buffers.decompressed());
+            if (step != Step.DATA_BLOCK && step != Step.FILTER_PARTITION) {
+                new Block(contents, current.decoder()).checkIndexRestarts(current.index().format());
+            }
             if (isWorthCaching(current)) {
                 query.cache()
                         .offerBlock(
@@ -171,7 +174,7 @@ final class RunCursor implements SortedRun, BlockReader.Callback {
         TableFile current = requireNonNull(file);
         EntryFormat format = current.index().format();
         switch (step) {
-            case FILTER_ROOT -> searchFilterRoot(parseIndex(contents, current), format);
+            case FILTER_ROOT -> searchFilterRoot(new Block(contents, current.decoder()), format);
             case FILTER_PARTITION -> {
                 if (FilterPartition.mayContain(contents.array(), contents.remaining(), query.filterHash())) {
                     enterIndex();
@@ -179,16 +182,11 @@ final class RunCursor implements SortedRun, BlockReader.Callback {
                     enterNextFile();
                 }
             }
-            case INDEX_ROOT -> searchIndexRoot(parseIndex(contents, current), format);
-            case INDEX_PARTITION -> searchPartition(parseIndex(contents, current), format);
+            case INDEX_ROOT -> searchIndexRoot(new Block(contents, current.decoder()), format);
+            case INDEX_PARTITION -> searchPartition(new Block(contents, current.decoder()), format);
             case DATA_BLOCK -> scanDataBlock(new Block(contents, current.decoder()), buffers.key());
             case EXHAUSTED, FAILED -> throw new IllegalStateException("no block is needed: step=" + step);
         }
-    }
-
-    private static Block parseIndex(ByteReader contents, TableFile file) throws TableFileException {
-        return new Block(contents, file.decoder())
-                .checkIndexRestarts(file.index().format());
     }
 
     /** Returns the first file, in the order of the scan, that is not entirely before the range. */

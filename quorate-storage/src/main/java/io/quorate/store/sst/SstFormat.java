@@ -2,6 +2,9 @@ package io.quorate.store.sst;
 
 import io.quorate.base.ByteReader;
 import io.quorate.base.ByteWriter;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import net.jpountz.lz4.LZ4Factory;
 
 /**
@@ -33,6 +36,7 @@ final class SstFormat {
 
     static final LZ4Factory LZ4 = LZ4Factory.fastestInstance();
 
+    private static final VarHandle FIXED_INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
     private static final int COMPRESSION_TYPE_MULTIPLIER = 0x6B9083D9;
 
     /** The position and length of a block, without its trailer. */
@@ -56,7 +60,7 @@ final class SstFormat {
     }
 
     static int readFixedInt(byte[] array, int offset) {
-        return Integer.reverseBytes(new ByteReader(array, offset, Integer.BYTES).readInt());
+        return (int) FIXED_INT.get(array, offset);
     }
 
     static void writeFixedInt(int value, ByteWriter writer) {
