@@ -1,9 +1,10 @@
 package io.quorate.transaction;
 
 import io.quorate.platform.BackgroundScheduler;
+import io.quorate.platform.FileAccess;
 import io.quorate.schema.TableDefinition;
-import io.quorate.store.Cursor;
 import io.quorate.store.ReadView;
+import io.quorate.store.bulk.StoredKeyScanner;
 import io.quorate.store.payload.StoreException;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -27,13 +28,16 @@ final class UniqueKeyFilter {
     private static final Logger LOG = LoggerFactory.getLogger(UniqueKeyFilter.class);
     private static final int SEEKS_PER_BUILD_ATTEMPT = 256;
     private static final int SCANNED_KEYS_PER_SEEK = 100;
+    /** A seek from the disk costs a random read, in whose time the disk delivers about this many keys sequentially. */
+    private static final int SCANNED_KEYS_PER_DISK_SEEK = 2000;
+
     private static final int MIN_CAPACITY = 4096;
     private static final int KEYS_PER_YIELD = 200;
     /** Limits the scan to about the processor time of the seeks that it will save at 5,000 inserts/s. */
     private static final int IDLE_TO_SCAN_TIME_RATIO = 3;
 
-    /** Bounds the time for which the scan holds a snapshot. */
-    private static final int KEYS_PER_VIEW = 10_000;
+    /** Bounds the time for which the scan holds a snapshot to some tens of milliseconds. */
+    private static final int KEYS_PER_VIEW = 250_000;
 
     /**
      * Without memory for more, a filter may have this many keys for each that it is sized for: about 17% false
@@ -135,7 +139,8 @@ final class UniqueKeyFilter {
     private void buildIfWorthwhile() {
         try {
             long keyCount = Math.max(estimateKeyCount(), lastScannedKeyCount);
-            BloomFilter keys = seekCount.get() * SCANNED_KEYS_PER_SEEK < keyCount ? null : publishEmptyFilter(keyCount);
+            int keysPerSeek = owner.store.isDiskBound() ? SCANNED_KEYS_PER_DISK_SEEK : SCANNED_KEYS_PER_SEEK;
+            BloomFilter keys = seekCount.get() * keysPerSeek < keyCount ? null : publishEmptyFilter(keyCount);
             if (keys != null) {
                 seekCount.set(0);
                 owner.locks.forEachKey(keyspaceId, key -> keys.addKey(key, key.length));
@@ -210,18 +215,14 @@ final class UniqueKeyFilter {
 
     /** Returns the key at which the scan continues, or null at the end of the index. */
     private byte @Nullable [] addKeysOfView(ReadView view, IndexLayout index, byte[] start, BloomFilter keys) {
-        try (Cursor cursor = view.openCursor(keyspaceId, start, null, false)) {
-            for (int count = 0; cursor.next(); count++) {
-                byte[] storedKey = cursor.getKey();
-                if (count == KEYS_PER_VIEW) {
-                    return storedKey;
-                }
-                keys.addKey(storedKey, index.table().getIndexColumnsLength(index.indexNumber(), storedKey));
-                if (++lastScannedKeyCount % KEYS_PER_YIELD == 0) {
-                    BackgroundScheduler.yieldProcessor();
-                }
+        FileAccess access = owner.store.isDiskBound()
+                ? FileAccess.selectDirectIfSupported(owner.store.getProbeFile())
+                : FileAccess.CACHED;
+        return StoredKeyScanner.scanKeys(view, keyspaceId, start, KEYS_PER_VIEW, access, entry -> {
+            keys.addKey(entry.getArray(), index.table().getIndexColumnsLength(index.indexNumber(), entry.getArray()));
+            if (++lastScannedKeyCount % KEYS_PER_YIELD == 0) {
+                BackgroundScheduler.yieldProcessor();
             }
-            return null;
-        }
+        });
     }
 }

@@ -82,7 +82,14 @@ final class LookupReadPath implements ReadPath {
                 false,
                 ReadDataset.RANGE_LIMIT,
                 reader);
-        runAfter(request, view, List.of(scan), () -> readRows(request, view, scan.getEntries().stream()
+        runAfter(
+                request,
+                view,
+                List.of(scan),
+                () -> readRows(
+                        request,
+                        view,
+                        scan.getEntries().stream()
                                 .map(entry -> extractPrimaryKey(entry.getKey()))
                                 .toList()));
     }

@@ -73,7 +73,10 @@ final class ReadBenchmark implements AutoCloseable {
         ReadDataset dataset = ReadDataset.openOrCreate(Path.of(arguments[0]), Integer.parseInt(arguments[1]));
         try (ReadBenchmark benchmark = new ReadBenchmark(dataset)) {
             benchmark.table.indexes().forEach(index -> System.out.println(benchmark.describeLevels(index)));
-            for (String path : scenarios.stream().map(scenario -> scenario.getText("path")).distinct().toList()) {
+            for (String path : scenarios.stream()
+                    .map(scenario -> scenario.getText("path"))
+                    .distinct()
+                    .toList()) {
                 var _ = benchmark.measureScenario(ReadScenario.parse(WARM_UP + ",path=" + path));
             }
             for (int i = 0; i < scenarios.size(); i++) {
@@ -105,7 +108,8 @@ final class ReadBenchmark implements AutoCloseable {
                         (double) usage.diskBytes() / result.rowCount(),
                         (double) usage.diskBytes() / usage.countBlockReads(),
                         formatPercentiles(result.pointNanos()),
-                        formatPercentiles(result.rangeNanos()), result.blockingCount());
+                        formatPercentiles(result.rangeNanos()),
+                        result.blockingCount());
     }
 
     private Measurement measureAfterWarmUp(ReadScenario scenario)
@@ -146,7 +150,8 @@ final class ReadBenchmark implements AutoCloseable {
                     usage,
                     mergeLatencies(results.stream().map(ReadLoop.Result::pointNanos)),
                     mergeLatencies(results.stream().map(ReadLoop.Result::rangeNanos)),
-                    results.stream().mapToLong(ReadLoop.Result::rowCount).sum(), blockingCount.sumThenReset());
+                    results.stream().mapToLong(ReadLoop.Result::rowCount).sum(),
+                    blockingCount.sumThenReset());
         } finally {
             evictions.cancel(false);
         }

@@ -16,7 +16,13 @@ import java.util.stream.Collectors;
  * @param machineCpuNanos includes interrupts and other processes
  * @param readCallCount the read system calls, of which the page cache serves a few
  */
-record ReadUsage(long elapsedNanos, long cpuNanos, long machineCpuNanos, long readCallCount, long asynchronousReadCount, long diskBytes) {
+record ReadUsage(
+        long elapsedNanos,
+        long cpuNanos,
+        long machineCpuNanos,
+        long readCallCount,
+        long asynchronousReadCount,
+        long diskBytes) {
     private static final long NANOS_PER_TICK = 10_000_000;
 
     /** The idle, iowait and steal fields of /proc/stat. The others are sampled, and miss short bursts. */
@@ -39,7 +45,7 @@ record ReadUsage(long elapsedNanos, long cpuNanos, long machineCpuNanos, long re
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime(),
                 nowNanos * (cpuLines.size() - 1) - idleTicks * NANOS_PER_TICK,
                 counters.get("syscr"),
- BlockReadStatistics.getReadCount(),
+                BlockReadStatistics.getReadCount(),
                 counters.get("read_bytes"));
     }
 
@@ -54,7 +60,7 @@ record ReadUsage(long elapsedNanos, long cpuNanos, long machineCpuNanos, long re
                 cpuNanos - earlier.cpuNanos,
                 machineCpuNanos - earlier.machineCpuNanos,
                 readCallCount - earlier.readCallCount,
- asynchronousReadCount - earlier.asynchronousReadCount,
+                asynchronousReadCount - earlier.asynchronousReadCount,
                 diskBytes - earlier.diskBytes);
     }
 }

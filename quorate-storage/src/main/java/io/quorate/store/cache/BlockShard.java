@@ -19,7 +19,8 @@ import java.util.concurrent.locks.StampedLock;
  * were appended before it. The ring holds each block after its length.
  */
 final class BlockShard {
-    private static final ValueLayout.OfLong BIG_ENDIAN_LONG = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
+    private static final ValueLayout.OfLong BIG_ENDIAN_LONG =
+            ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
     private static final int BUCKET_BYTES = NativeMemory.CACHE_LINE_BYTES;
     private static final int SLOT_BYTES = 2 * Long.BYTES;
     /** Fills a quarter of the slots with blocks of 4 KiB. */

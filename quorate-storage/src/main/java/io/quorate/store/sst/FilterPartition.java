@@ -46,8 +46,9 @@ final class FilterPartition {
 
     /** Like {@link BlockCache#copyBlock} for a partition of {@code length} bytes, but copies only what a probe reads. */
     static boolean copyProbedBytes(BlockCache cache, long id, int length, long hash, ByteWriter target) {
-        return cache.copyParts(id, length < LINE_BYTES + TRAILER_BYTES ? 0 : selectLine(length, hash), LINE_BYTES, target)
- && target.length() == length;
+        return cache.copyParts(
+                        id, length < LINE_BYTES + TRAILER_BYTES ? 0 : selectLine(length, hash), LINE_BYTES, target)
+                && target.length() == length;
     }
 
     /** Returns true for a kind of filter that it does not know. The partition is at the start of {@code array}. */

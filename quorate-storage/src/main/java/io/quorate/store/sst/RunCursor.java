@@ -139,7 +139,8 @@ final class RunCursor implements SortedRun, BlockReader.Callback {
             ByteReader contents =
                     current.decoder().decodeBlock(handle, buffers.block().array(), 0, buffers.decompressed());
             if (step != Step.DATA_BLOCK && step != Step.FILTER_PARTITION) {
-                new Block(contents, current.decoder()).checkIndexRestarts(current.index().format());
+                new Block(contents, current.decoder())
+                        .checkIndexRestarts(current.index().format());
             }
             if (isWorthCaching(current)) {
                 query.cache()

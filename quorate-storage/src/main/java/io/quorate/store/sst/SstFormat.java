@@ -36,7 +36,8 @@ final class SstFormat {
 
     static final LZ4Factory LZ4 = LZ4Factory.fastestInstance();
 
-    private static final VarHandle FIXED_INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final VarHandle FIXED_INT =
+            MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
     private static final int COMPRESSION_TYPE_MULTIPLIER = 0x6B9083D9;
 
     /** The position and length of a block, without its trailer. */

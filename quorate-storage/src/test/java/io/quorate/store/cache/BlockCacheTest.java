@@ -29,7 +29,10 @@ class BlockCacheTest {
     @Test
     void returnsOnlyWholeBlocksWhileOtherThreadsOverwriteThem() {
         try (BlockCache cache = new BlockCache(CAPACITY_BYTES / 8)) {
-            assertThat(IntStream.range(0, 4).parallel().map(seed -> countHits(cache, seed)).sum())
+            assertThat(IntStream.range(0, 4)
+                            .parallel()
+                            .map(seed -> countHits(cache, seed))
+                            .sum())
                     .isPositive();
         }
     }
