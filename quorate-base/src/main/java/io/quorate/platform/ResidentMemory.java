@@ -5,14 +5,11 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.ValueLayout;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** The resident memory of processes on Linux. */
 public final class ResidentMemory {
-    public static final Duration TRIM_INTERVAL = Duration.ofSeconds(1);
-
     private static final LinuxFunction MALLOC_TRIM =
             new LinuxFunction("malloc_trim", FunctionDescriptor.of(ValueLayout.JAVA_INT, ValueLayout.JAVA_LONG));
     private static final Pattern RESIDENT_SIZE = Pattern.compile("VmRSS:\\s+(\\d+) kB");
@@ -29,13 +26,8 @@ public final class ResidentMemory {
         }
     }
 
-    /**
-     * Returns the allocator's free pages to the kernel if this process exceeds {@code budgetBytes}. Below that it keeps
-     * them, because reusing one costs a page fault.
-     */
-    public static void trimToBudget(long budgetBytes) {
-        if (measureBytes(ProcessHandle.current().pid()) > budgetBytes) {
-            MALLOC_TRIM.call(0L);
-        }
+    /** Returns the allocator's free pages to the kernel. */
+    public static void trimAllocator() {
+        MALLOC_TRIM.call(0L);
     }
 }

@@ -6,11 +6,18 @@ import io.quorate.platform.NativeMemory;
 /**
  * The resident memory that one node of the standard profile may use, and its division (journal/memory-budget.md). The
  * launcher and the node derive it from the same inputs.
+ *
+ * @param baseBytes the part of the budget that has a fixed division. The rest is left to the page cache while the table
+ *     files fit in it, and otherwise to the row cache.
  */
-public record NodeMemory(long budgetBytes) {
+public record NodeMemory(long budgetBytes, long baseBytes) {
     public static final long MIN_BUDGET_BYTES = 1L << 30;
 
-    private static final long MAX_HEAP_BYTES = 1L << 30;
+    /** The limits of statements and transactions have their full size from this heap on. */
+    private static final long FULL_HEAP_BYTES = 1L << 30;
+
+    private static final long MAX_HEAP_BYTES = 4L << 30;
+    private static final int LARGE_BUDGET_BYTES_PER_HEAP_BYTE = 32;
 
     /** Compiled code, class data, thread stacks, the collector's tables and network buffers. */
     private static final long JVM_OVERHEAD_BYTES = 320L << 20;
@@ -19,6 +26,10 @@ public record NodeMemory(long budgetBytes) {
     private static final long MAX_WORKER_BYTES = 512L << 20;
 
     private static final int ALLOCATOR_SLACK_PERCENT = 20;
+
+    public NodeMemory(long budgetBytes) {
+        this(budgetBytes, budgetBytes);
+    }
 
     /** Throws an {@code IllegalArgumentException} that names the value and the expected one. */
     public static ByteSize parseBudget(String text, MemoryProfile profile) {
@@ -33,7 +44,7 @@ public record NodeMemory(long budgetBytes) {
         return size;
     }
 
-    /** Returns the configured budget, or a part of the node's share of this machine or control group. */
+    /** Returns the configured budget, or the node's share of this machine or control group. */
     public static NodeMemory forNode(NodeConfig node, ClusterConfig cluster) {
         ByteSize configured = cluster.nodeMemory();
         if (configured != null) {
@@ -46,19 +57,22 @@ public record NodeMemory(long budgetBytes) {
         return forShare(NativeMemory.getMachineBytes() / Math.max(1, hostNodeCount));
     }
 
-    /** Leaves half of {@code shareBytes} to the page cache, or a quarter if the heap needs the rest. */
+    /** The base is half of {@code shareBytes}, or three quarters if the heap needs that. */
     static NodeMemory forShare(long shareBytes) {
         return new NodeMemory(
-                Math.max(shareBytes / 2, Math.clamp(shareBytes / 4 * 3, MIN_BUDGET_BYTES, 2 * MAX_HEAP_BYTES)));
+                Math.max(shareBytes, MIN_BUDGET_BYTES),
+                Math.max(shareBytes / 2, Math.clamp(shareBytes / 4 * 3, MIN_BUDGET_BYTES, 2 * FULL_HEAP_BYTES)));
     }
 
     public long getHeapBytes() {
-        return Math.min(budgetBytes / 2, MAX_HEAP_BYTES);
+        return Math.min(
+                baseBytes / 2,
+                Math.clamp(budgetBytes / LARGE_BUDGET_BYTES_PER_HEAP_BYTE, FULL_HEAP_BYTES, MAX_HEAP_BYTES));
     }
 
     /** Returns the part for the worker process, which exists only during the build of a large table. */
     public long getWorkerBytes() {
-        return Math.clamp(budgetBytes / 12, MIN_WORKER_BYTES, MAX_WORKER_BYTES);
+        return Math.clamp(baseBytes / 12, MIN_WORKER_BYTES, MAX_WORKER_BYTES);
     }
 
     /** Returns the part that the C library's allocator may hold without using it. */
@@ -72,6 +86,6 @@ public record NodeMemory(long budgetBytes) {
     }
 
     private long getNativeBytes() {
-        return budgetBytes - getHeapBytes() - JVM_OVERHEAD_BYTES;
+        return baseBytes - getHeapBytes() - JVM_OVERHEAD_BYTES;
     }
 }

@@ -18,19 +18,20 @@ class NodeMemoryTest {
     Path directory;
 
     @ParameterizedTest
-    @CsvSource({"1024, 1024, 512", "2048, 1536, 768", "4096, 2048, 1024", "262144, 131072, 1024"})
-    void dividesAShareOfTheMachine(long shareMib, long expectedBudgetMib, long expectedHeapMib) {
+    @CsvSource({"1024, 1024, 512", "2048, 1536, 768", "4096, 2048, 1024", "32768, 16384, 1024", "262144, 131072, 4096"})
+    void dividesAShareOfTheMachine(long shareMib, long expectedBaseMib, long expectedHeapMib) {
         NodeMemory memory = NodeMemory.forShare(shareMib << 20);
         StoreOptions store = StoreOptions.forMemory(memory.getStoreBytes());
 
-        assertThat(memory.budgetBytes() >> 20).isEqualTo(expectedBudgetMib);
+        assertThat(memory.budgetBytes() >> 20).isEqualTo(shareMib);
+        assertThat(memory.baseBytes() >> 20).isEqualTo(expectedBaseMib);
         assertThat(memory.getHeapBytes() >> 20).isEqualTo(expectedHeapMib);
         assertThat(memory.getHeapBytes()
                         + store.rowCacheBytes()
                         + store.blockCacheBytes()
                         + store.writeBufferBytes()
                         + store.keyFilterBytes())
-                .isBetween(memory.budgetBytes() * 6 / 10, memory.budgetBytes() * 8 / 10);
+                .isBetween(memory.baseBytes() * 6 / 10, memory.baseBytes() * 8 / 10);
     }
 
     @Test

@@ -3,11 +3,7 @@ package io.quorate.cluster.local;
 import io.quorate.base.OperationException;
 import io.quorate.cluster.MemoryProfile;
 import io.quorate.platform.NativeMemory;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import io.quorate.platform.AvailableMemory;
 
 /** Decides how many nodes fit in {@code availableBytes} of memory, and in which profile. */
 public record MemoryBudget(long availableBytes) {
@@ -18,15 +14,7 @@ public record MemoryBudget(long availableBytes) {
 
     /** Returns the memory that is available now, within the limit of the enclosing container. */
     public static MemoryBudget measureMachine() {
-        long limitBytes = NativeMemory.getMachineBytes();
-        try {
-            Matcher available =
-                    Pattern.compile("MemAvailable:\\s+(\\d+) kB").matcher(Files.readString(Path.of("/proc/meminfo")));
-            return new MemoryBudget(
-                    available.find() ? Math.min(limitBytes, 1024 * Long.parseLong(available.group(1))) : limitBytes);
-        } catch (IOException e) {
-            return new MemoryBudget(limitBytes);
-        }
+        return new MemoryBudget(Math.min(NativeMemory.getMachineBytes(), new AvailableMemory().measureBytes()));
     }
 
     /** One group has the standard profile if its nodes can start in it, so that it behaves like a production group. */
