@@ -95,8 +95,8 @@ public final class AvailableMemory {
             return UNLIMITED;
         }
         Map<String, Long> counters = readCounters(directory.resolve("memory.stat"));
-        long cleanBytes =
-                sumCounters(counters, controller.pageCacheCounters()) - sumCounters(counters, controller.dirtyCounters());
+        long cleanBytes = sumCounters(counters, controller.pageCacheCounters())
+                - sumCounters(counters, controller.dirtyCounters());
         return limitBytes - usedBytes + Math.max(0, cleanBytes);
     }
 
@@ -107,8 +107,9 @@ public final class AvailableMemory {
     private static Map<String, Long> readCounters(Path file) {
         Map<String, Long> counters = new HashMap<>();
         for (String line : readLines(file)) {
-            List<String> fields =
-                    Stream.of(line.split(" ", -1)).filter(field -> !field.isEmpty()).toList();
+            List<String> fields = Stream.of(line.split(" ", -1))
+                    .filter(field -> !field.isEmpty())
+                    .toList();
             if (fields.size() >= 2) {
                 counters.put(fields.get(0), parseNumber(fields.get(1)));
             }

@@ -77,7 +77,9 @@ public record NodeMemory(long budgetBytes, long baseBytes) {
 
     /** Returns the part that the C library's allocator may hold without using it. */
     public long getAllocatorSlackBytes() {
-        return getNativeBytes() * ALLOCATOR_SLACK_PERCENT / 100;
+        return (baseBytes - Math.min(getHeapBytes(), FULL_HEAP_BYTES) - JVM_OVERHEAD_BYTES)
+                * ALLOCATOR_SLACK_PERCENT
+                / 100;
     }
 
     /** Returns the part for the memtables and the caches. */

@@ -36,6 +36,7 @@ import io.quorate.node.disk.DiskScheduling;
 import io.quorate.node.disk.WriteSizeEstimator;
 import io.quorate.node.event.EventReplicator;
 import io.quorate.node.identity.IdentityMonitor;
+import io.quorate.node.memory.MemoryGovernor;
 import io.quorate.node.metrics.TrafficMonitor;
 import io.quorate.node.migration.BuildWorkers;
 import io.quorate.node.migration.MigrationService;
@@ -58,7 +59,6 @@ import io.quorate.node.warmup.WarmUpTask;
 import io.quorate.platform.BackgroundScheduler;
 import io.quorate.platform.IdleProcess;
 import io.quorate.platform.IoScheduler;
-import io.quorate.platform.ResidentMemory;
 import io.quorate.replication.MalformedDataException;
 import io.quorate.replication.OperationResult;
 import io.quorate.sql.api.DdlService;
@@ -113,6 +113,7 @@ public final class Node implements AutoCloseable {
     private final SnapshotServer snapshotServer;
     private final SnapshotInstaller snapshots;
     private final ReplicationDriver driver;
+    private final @Nullable MemoryGovernor memoryGovernor;
     private final BinlogService binaryLog;
 
     private Node(NodeOptions options) throws IOException {
@@ -122,10 +123,6 @@ public final class Node implements AutoCloseable {
                     "schedule threads",
                     BackgroundScheduler.ADJUSTMENT_INTERVAL,
                     new BackgroundScheduler()::adjustThreads));
-            long budgetBytes = options.memory().budgetBytes();
-            LOG.info("memory_budget={} MiB", budgetBytes >> 20);
-            resources.register(PeriodicTask.start(
-                    "trim memory", ResidentMemory.TRIM_INTERVAL, () -> ResidentMemory.trimToBudget(budgetBytes)));
         }
 
         drainMarker = new DrainMarker(options.config().dataDirectory());
@@ -136,6 +133,9 @@ public final class Node implements AutoCloseable {
         storage = resources.register(new NodeStorage(
                 directory, owner, witnessDirectory, options.memoryProfile(), options.getStoreOptions()));
         store = storage.getStore();
+        memoryGovernor = options.memoryProfile() == MemoryProfile.SMALL
+                ? null
+                : resources.register(new MemoryGovernor(options.memory(), store, registry));
         diskMeter = new DiskMeter(
                 directory.getTablesDirectory(),
                 directory.getLogDirectory(),
@@ -296,7 +296,7 @@ public final class Node implements AutoCloseable {
     }
 
     private @Nullable BuildWorker createBuildWorker() {
-        if (options.memoryProfile() == MemoryProfile.SMALL || !IdleProcess.isSupported()) {
+        if (memoryGovernor == null || !IdleProcess.isSupported()) {
             return null;
         }
         BuildWorker worker = resources.register(new BuildWorker(
@@ -305,6 +305,7 @@ public final class Node implements AutoCloseable {
                 options.getDataDirectory().getMigrationDirectory().resolve(LocalBuilds.WORKER_DIRECTORY),
                 ioScheduler));
         BuildWorkers.registerMetrics(registry, worker);
+        memoryGovernor.includeWorker(worker);
         return worker;
     }
 

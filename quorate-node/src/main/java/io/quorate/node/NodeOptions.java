@@ -7,6 +7,7 @@ import io.quorate.cluster.MemoryProfile;
 import io.quorate.cluster.NodeConfig;
 import io.quorate.cluster.NodeMemory;
 import io.quorate.cluster.security.Credentials;
+import io.quorate.node.memory.MemoryGovernor;
 import io.quorate.node.storage.DataDirectory;
 import io.quorate.replication.ReplicationSettings;
 import io.quorate.store.StoreOptions;
@@ -46,9 +47,7 @@ public record NodeOptions(
     }
 
     StoreOptions getStoreOptions() {
-        return memoryProfile == MemoryProfile.SMALL
-                ? StoreOptions.SMALL
-                : StoreOptions.forMemory(memory.getStoreBytes());
+        return memoryProfile == MemoryProfile.SMALL ? StoreOptions.SMALL : MemoryGovernor.createStoreOptions(memory);
     }
 
     DataDirectory getDataDirectory() {

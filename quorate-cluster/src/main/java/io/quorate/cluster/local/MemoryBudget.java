@@ -2,8 +2,8 @@ package io.quorate.cluster.local;
 
 import io.quorate.base.OperationException;
 import io.quorate.cluster.MemoryProfile;
-import io.quorate.platform.NativeMemory;
 import io.quorate.platform.AvailableMemory;
+import io.quorate.platform.NativeMemory;
 
 /** Decides how many nodes fit in {@code availableBytes} of memory, and in which profile. */
 public record MemoryBudget(long availableBytes) {

@@ -35,9 +35,9 @@ public final class MemoryGovernor implements AutoCloseable {
             Math.max(MIN_MARGIN_BYTES, NativeMemory.getMachineBytes() / MACHINE_BYTES_PER_MARGIN_BYTE);
     private final RowCachePolicy policy;
     private final PeriodicTask task;
-    private @Nullable BuildWorker worker;
-    private MemoryUsage usage = new MemoryUsage(0, 0, 0, 0, 0, 0);
-    private long limitBytes;
+    private volatile @Nullable BuildWorker worker;
+    private volatile MemoryUsage usage = new MemoryUsage(0, 0, 0, 0, 0, 0);
+    private volatile long limitBytes;
     private long sampleCount;
     private boolean isClosed;
 
@@ -45,11 +45,14 @@ public final class MemoryGovernor implements AutoCloseable {
     public MemoryGovernor(NodeMemory memory, Store store, PrometheusRegistry registry) {
         this.memory = memory;
         this.store = store;
-        policy = new RowCachePolicy(memory.budgetBytes(), StoreOptions.forMemory(memory.getStoreBytes()).rowCacheBytes());
+        policy = new RowCachePolicy(
+                memory.budgetBytes(),
+                StoreOptions.forMemory(memory.getStoreBytes()).rowCacheBytes());
         LOG.info("memory_budget={} MiB", memory.budgetBytes() >> 20);
         GaugeWithCallback.builder()
                 .name("quorate_memory_bytes")
-                .help("The node's budget, its resident memory with the build worker, and the row cache's part and limit")
+                .help(
+                        "The node's budget, its resident memory with the build worker, and the row cache's part and limit")
                 .labelNames("kind")
                 .callback(this::reportMetrics)
                 .register(registry);
@@ -65,11 +68,11 @@ public final class MemoryGovernor implements AutoCloseable {
                 : options;
     }
 
-    public synchronized void includeWorker(BuildWorker newWorker) {
+    public void includeWorker(BuildWorker newWorker) {
         worker = newWorker;
     }
 
-    private synchronized void reportMetrics(GaugeWithCallback.Callback gauge) {
+    private void reportMetrics(GaugeWithCallback.Callback gauge) {
         gauge.call((double) memory.budgetBytes(), "budget");
         gauge.call((double) usage.residentBytes(), "resident");
         gauge.call((double) usage.rowCacheBytes(), "row_cache");
@@ -93,7 +96,8 @@ public final class MemoryGovernor implements AutoCloseable {
     }
 
     private MemoryUsage measureUsage() {
-        OptionalLong workerPid = worker == null ? OptionalLong.empty() : worker.findPid();
+        BuildWorker current = worker;
+        OptionalLong workerPid = current == null ? OptionalLong.empty() : current.findPid();
         long workerBytes = workerPid.isPresent() ? ResidentMemory.measureBytes(workerPid.getAsLong()) : 0;
         Runtime runtime = Runtime.getRuntime();
         return new MemoryUsage(
