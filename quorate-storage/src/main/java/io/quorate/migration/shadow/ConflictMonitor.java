@@ -1,5 +1,6 @@
 package io.quorate.migration.shadow;
 
+import java.util.function.BooleanSupplier;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.quorate.store.ReadView;
@@ -34,6 +35,7 @@ final class ConflictMonitor implements AutoCloseable {
     private final BuildEnvironment environment;
     private final Capture capture;
     private final BuildContext context;
+    private final BooleanSupplier isCurrent;
     private final ExecutorService executor = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("conflict-check").daemon().factory());
     private volatile @Nullable RuntimeException failure;
@@ -44,7 +46,9 @@ final class ConflictMonitor implements AutoCloseable {
     private long sampledBacklog;
     private long overloadEndNanos = sampleNanos;
 
-    ConflictMonitor(BuildContext context) {
+    /** The monitor waits for {@code isCurrent}, because until then the shadow table is at no single log index. */
+    ConflictMonitor(BuildContext context, BooleanSupplier isCurrent) {
+        this.isCurrent = isCurrent;
         environment = context.environment();
         capture = context.capture();
         this.context = context;
@@ -66,6 +70,9 @@ final class ConflictMonitor implements AutoCloseable {
 
     private void runUntilClosed() {
         try {
+            while (!closed && !isCurrent.getAsBoolean()) {
+                environment.throttle().sleep(POLL_NANOS);
+            }
             while (!closed) {
                 long backlog = capture.getBacklog();
                 boolean hasMoreWork = removeResolvedConflicts();
