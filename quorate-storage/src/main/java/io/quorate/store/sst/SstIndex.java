@@ -53,21 +53,22 @@ record SstIndex(
     /** Returns the blocks that can hold keys of {@code range}. Only the first and the last can hold other keys. */
     static List<BlockHandle> findDataBlocks(SstFile file, KeyRange range) throws IOException {
         SstIndex index = readFrom(file);
-        List<BlockHandle> handles = index.searchBlock(file, index.root, range);
+        List<BlockHandle> handles = index.searchBlock(file, index.root, index.root, range);
         if (!index.isPartitioned) {
             return handles;
         }
         List<BlockHandle> blocks = new ArrayList<>();
         for (BlockHandle partition : handles) {
-            blocks.addAll(index.searchBlock(file, partition, range));
+            blocks.addAll(index.searchBlock(file, partition, handles.getLast(), range));
         }
         return blocks;
     }
 
-    private List<BlockHandle> searchBlock(SstFile file, BlockHandle handle, KeyRange range) throws IOException {
+    private List<BlockHandle> searchBlock(SstFile file, BlockHandle handle, BlockHandle lastBlock, KeyRange range)
+            throws IOException {
         List<BlockHandle> blocks = new ArrayList<>();
         try {
-            for (ByteReader entries = file.readEntries(handle); entries.hasRemaining(); ) {
+            for (ByteReader entries = file.readEntries(handle, lastBlock); entries.hasRemaining(); ) {
                 IndexEntry entry = format.readIndexEntry(entries);
                 if (!range.isBelowStart(entries.array(), entry.keyStart(), entry.keyEnd())) {
                     blocks.add(entry.block());

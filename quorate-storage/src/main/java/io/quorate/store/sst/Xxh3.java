@@ -1,6 +1,5 @@
 package io.quorate.store.sst;
 
-import java.util.Objects;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
@@ -11,6 +10,7 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.SymbolLookup;
 import java.lang.invoke.MethodHandle;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDB;
 
@@ -30,7 +30,9 @@ public final class Xxh3 {
         }
         Objects.checkFromIndexSize(offset, length, array.length);
         // Rows start at offset 0, and a slice is a second object that the compiler does not remove.
-        MemorySegment bytes = offset == 0 ? MemorySegment.ofArray(array) : MemorySegment.ofArray(array).asSlice(offset);
+        MemorySegment bytes = offset == 0
+                ? MemorySegment.ofArray(array)
+                : MemorySegment.ofArray(array).asSlice(offset);
         try {
             return (long) NATIVE_FUNCTION.invokeExact(bytes, (long) length);
         } catch (Throwable e) {
