@@ -1,5 +1,6 @@
 package io.quorate.store;
 
+import io.quorate.store.payload.StoreException;
 import io.quorate.store.sst.FileTree;
 import java.time.Duration;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -30,12 +31,12 @@ final class TreeRefresher implements AutoCloseable {
     private final ScheduledThreadPoolExecutor executor = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().name("tree-refresher").daemon().factory(), new ThreadPoolExecutor.DiscardPolicy());
     private final AtomicBoolean isRunning = new AtomicBoolean();
+    private final AtomicBoolean hasLoggedFailure = new AtomicBoolean();
     private volatile boolean isClosed;
 
     // Only the executor's thread uses these.
     private long lastUseNanos;
     private long nextFlushNanos = System.nanoTime();
-    private boolean hasLoggedFailure;
 
     /** {@code latestVersion} returns a version with a reference for the caller. */
     TreeRefresher(Supplier<StoreVersion> latestVersion, KeyspaceMaintenance maintenance) {
@@ -85,10 +86,7 @@ final class TreeRefresher implements AutoCloseable {
             }
         } catch (RuntimeException e) {
             // The trees stay correct however old they get.
-            if (!isClosed && !hasLoggedFailure) {
-                hasLoggedFailure = true;
-                LOG.warn("cannot list the table files for asynchronous reads; retrying", e);
-            }
+            logFirstFailure("list the table files", e);
         }
         long delayNanos = Math.clamp(
                 IDLE_TO_REFRESH_TIME_RATIO * (System.nanoTime() - startNanos),
@@ -108,9 +106,23 @@ final class TreeRefresher implements AutoCloseable {
         }
         if (refreshTrees(version) && nowNanos - nextFlushNanos >= 0 && trees.tryReserveFlush()) {
             nextFlushNanos = nowNanos + MIN_FLUSH_INTERVAL.toNanos();
-            maintenance.scheduleTask(version.database, Duration.ZERO, trees::flushWrites);
+            maintenance.scheduleTask(version.database, Duration.ZERO, () -> flushWrites(trees));
         }
         return true;
+    }
+
+    private void flushWrites(LookupTrees trees) {
+        try {
+            trees.flushWrites();
+        } catch (StoreException e) {
+            logFirstFailure("flush the memtables", e);
+        }
+    }
+
+    private void logFirstFailure(String operation, RuntimeException failure) {
+        if (!isClosed && !hasLoggedFailure.getAndSet(true)) {
+            LOG.warn("cannot {} for asynchronous reads; retrying", operation, failure);
+        }
     }
 
     /** Keeps the version's keyspaces open during {@code action}, but not its RocksDB snapshot. */

@@ -13,7 +13,9 @@ import io.quorate.store.sst.FileTree.Member;
 import io.quorate.store.sst.SstFormat.BlockHandle;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -104,17 +106,10 @@ final class RunCursor implements SortedRun, BlockReader.Callback {
         TableFile current = requireNonNull(file);
         BlockHandle handle = requireNonNull(nextBlock);
         Buffers buffers = BUFFERS.get();
-        long id = current.firstBlockId() + handle.offset();
-        boolean isCached = step == Step.FILTER_PARTITION
-                ? FilterPartition.copyProbedBytes(
-                        query.cache(), id, handle.length(), query.filterHash(), buffers.block())
-                : query.cache().copyBlock(id, buffers.block());
-        if (isCached) {
+        ByteReader contents = findCachedBlock(current, handle, buffers.block());
+        if (contents != null) {
             try {
-                runStep(
-                        new ByteReader(
-                                buffers.block().array(), 0, buffers.block().length()),
-                        buffers);
+                runStep(contents, buffers);
             } catch (IOException | RuntimeException _) {
                 step = Step.FAILED;
             }
@@ -142,11 +137,7 @@ final class RunCursor implements SortedRun, BlockReader.Callback {
                 new Block(contents, current.decoder())
                         .checkIndexRestarts(current.index().format());
             }
-            if (isWorthCaching(current)) {
-                query.cache()
-                        .offerBlock(
-                                current.firstBlockId() + handle.offset(), contents.array(), 0, contents.remaining());
-            }
+            cacheBlock(current, handle, contents);
             runStep(contents, buffers);
         } catch (IOException | RuntimeException _) {
             // The blocking read that follows reports the cause.
@@ -161,6 +152,37 @@ final class RunCursor implements SortedRun, BlockReader.Callback {
         step = Step.FAILED;
         isPending = false;
         listener.run();
+    }
+
+    private @Nullable ByteReader findCachedBlock(TableFile current, BlockHandle handle, ByteWriter buffer) {
+        AtomicReference<byte @Nullable []> root = selectRoot(current);
+        byte[] resident = root == null ? null : root.get();
+        if (resident != null) {
+            return new ByteReader(resident);
+        }
+        long id = current.firstBlockId() + handle.offset();
+        boolean isCached = step == Step.FILTER_PARTITION
+                ? FilterPartition.copyProbedBytes(query.cache(), id, handle.length(), query.filterHash(), buffer)
+                : query.cache().copyBlock(id, buffer);
+        return isCached ? new ByteReader(buffer.array(), 0, buffer.length()) : null;
+    }
+
+    private void cacheBlock(TableFile current, BlockHandle handle, ByteReader contents) {
+        AtomicReference<byte @Nullable []> root = selectRoot(current);
+        if (root != null && contents.remaining() <= TableFile.MAX_RESIDENT_ROOT_BYTES) {
+            root.set(Arrays.copyOf(contents.array(), contents.remaining()));
+        } else if (isWorthCaching(current)) {
+            query.cache()
+                    .offerBlock(current.firstBlockId() + handle.offset(), contents.array(), 0, contents.remaining());
+        }
+    }
+
+    private @Nullable AtomicReference<byte @Nullable []> selectRoot(TableFile current) {
+        return switch (step) {
+            case INDEX_ROOT -> current.indexRoot();
+            case FILTER_ROOT -> current.filterRoot();
+            default -> null;
+        };
     }
 
     /** The row cache holds a row in less space, but not its absence from an ingested file, which has no filter. */
