@@ -82,7 +82,7 @@ public final class IoScheduler implements IoBudget {
         long weightedBytes = switch (kind) {
             case WRITE -> byteCount;
             case READ -> byteCount / 2;
-            case DELETE -> byteCount / 8;
+            case DELETE -> byteCount / 5;
         };
         reservedBytes += weightedBytes;
         long nowNanos = nanoClock.getAsLong();

@@ -183,6 +183,13 @@ public final class Throttle {
         return diskReason != null || controls.urgent() || canUseWorker ? diskReason : pacer.getThrottleReason();
     }
 
+    /** Spaces out the deletion of files, unless their space is needed. */
+    public void chargeDeletion(long byteCount) {
+        if (!isDiskSpaceLow) {
+            sleep(getIoBudget().reserveBytes(IoBudget.Kind.DELETE, byteCount));
+        }
+    }
+
     /** Sleeps for {@code nanos}, or until the controls change. */
     public void sleep(long nanos) {
         sleep(state, nanos);

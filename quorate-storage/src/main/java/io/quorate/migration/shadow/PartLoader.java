@@ -48,7 +48,7 @@ final class PartLoader implements Pass {
                                     scheduler.runPass(new PartLoader(context, part, section));
                                 }
                             });
-            SortedRun.deleteRuns(runs);
+            SortedRun.deleteRuns(runs, context.environment().throttle());
         }
         scheduler.runPass(new PartLoader(context, part, null));
     }

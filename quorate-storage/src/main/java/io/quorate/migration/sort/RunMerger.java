@@ -109,7 +109,7 @@ public final class RunMerger {
             String name = input.name() + "-" + number;
             List<SortedRun> combined = combineGroups(name, groups, ranges.get(number));
             visitSections(new Input(name, combined, fraction, true), limits, consumer);
-            SortedRun.deleteRuns(combined);
+            SortedRun.deleteRuns(combined, throttle);
         }
     }
 

@@ -2,6 +2,7 @@ package io.quorate.migration.sort;
 
 import io.quorate.base.ByteReader;
 import io.quorate.base.ByteWriter;
+import io.quorate.migration.pacing.Throttle;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -45,9 +46,11 @@ public record SortedRun(Path path, long dataBytes, int maxFrameBytes) {
                 reader.readList(() -> new IndexEntry(reader.readSizedBytes(), reader.readVarLong())));
     }
 
-    public static void deleteRuns(List<SortedRun> runs) throws IOException {
+    public static void deleteRuns(List<SortedRun> runs, Throttle throttle) throws IOException {
         for (SortedRun run : runs) {
-            Files.deleteIfExists(run.path);
+            if (Files.deleteIfExists(run.path)) {
+                throttle.chargeDeletion(run.dataBytes);
+            }
         }
     }
 

@@ -2,12 +2,14 @@ package io.quorate.migration.pacing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorate.migration.sort.SortedRun;
 import io.quorate.platform.FileAccess;
 import io.quorate.platform.IoBudget;
 import io.quorate.platform.ThreadUsage;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,6 +17,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class ThrottleTest {
@@ -84,16 +87,32 @@ class ThrottleTest {
         assertThat(limited.getWaitReason()).as("of an urgent build").isNull();
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, 1000", "true, 0"})
+    void chargesTheDeletionOfRunsUnlessSpaceIsLow(boolean isSpaceLow, long expectedBytes, @TempDir Path directory)
+            throws IOException {
+        RecordingBudget budget = new RecordingBudget();
+        Throttle limited = new Throttle(new Pacer(budget));
+        limited.setDiskSpaceLow(isSpaceLow);
+        SortedRun run = new SortedRun(Files.write(directory.resolve("run"), new byte[1000]), 1000, 100);
+
+        SortedRun.deleteRuns(List.of(run, run), limited);
+
+        assertThat(directory).isEmptyDirectory();
+        assertThat(budget.deletedBytes).isEqualTo(expectedBytes);
+    }
+
     private static final class RecordingBudget implements IoBudget {
         private final List<Long> writeSizes = new ArrayList<>();
         private long readBytes;
+        private long deletedBytes;
 
         @Override
         public long reserveBytes(Kind kind, long byteCount) {
-            if (kind == Kind.WRITE) {
-                writeSizes.add(byteCount);
-            } else {
-                readBytes += byteCount;
+            switch (kind) {
+                case WRITE -> writeSizes.add(byteCount);
+                case READ -> readBytes += byteCount;
+                case DELETE -> deletedBytes += byteCount;
             }
             return 0;
         }
