@@ -75,4 +75,4 @@ SELECT COUNT(*), SUM(n), MAX(id), @n FROM copy
 INSERT INTO copy (id) SELECT id FROM t ON DUPLICATE KEY UPDATE n = t.n
 --> error 1235
 INSERT INTO copy (n) SELECT a.n FROM t a, t b
---> error 1235
+--> ok 121

@@ -215,11 +215,11 @@ CREATE TABLE position (id INT PRIMARY KEY)
 INSERT position (id) VALUES (1)
 --> ok 1
 SELECT t.id FROM t JOIN words ON t.id = words.id
---> error 1235
+--> (1) [INT]
 SELECT id FROM t WHERE id IN (SELECT id FROM words)
---> error 1235
-SELECT id FROM t UNION SELECT 1
---> error 1235
+--> (1) [INT]
+SELECT id FROM t UNION SELECT 1 ORDER BY 1
+--> (-6; 1; 2; 3; 4; 5) [INT]
 SELECT a, COUNT(*) FROM t GROUP BY a WITH ROLLUP
 --> error 1235
 SELECT SUM(a) OVER () FROM t

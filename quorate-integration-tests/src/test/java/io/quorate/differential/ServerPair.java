@@ -11,6 +11,7 @@ import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -133,6 +134,26 @@ final class ServerPair {
         if (exemption != null) {
             report.addExemption(exemption);
         } else if (matches) {
+            report.addMatch();
+        } else {
+            addDifference((prepared ? "(prepared) " : "") + sql, expected, actual, context);
+        }
+        return actual;
+    }
+
+    /**
+     * Compares the rows of a query without the descriptions of its columns, which in MySQL depend on whether the plan has
+     * a temporary table or has turned an outer join into an inner one. Returns Quorate's outcome.
+     */
+    Outcome compareRows(String sql, boolean prepared, String context) {
+        Function<Connection, Outcome> execution = connection -> prepared
+                ? ParameterizedStatement.extractLiterals(sql).executeOn(connection)
+                : Outcome.executeStatement(connection, sql);
+        Outcome actual = execution.apply(quorate);
+        Outcome expected = callReference(sql, () -> execution.apply(mysql));
+        if ((expected instanceof Outcome.Rows first && actual instanceof Outcome.Rows second)
+                ? first.rows().equals(second.rows())
+                : expected.matches(actual)) {
             report.addMatch();
         } else {
             addDifference((prepared ? "(prepared) " : "") + sql, expected, actual, context);

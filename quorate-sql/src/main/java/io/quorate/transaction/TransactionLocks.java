@@ -125,13 +125,18 @@ public final class TransactionLocks {
         return conflictCount;
     }
 
+    /** Returns the argument of {@link #endScan} for a scan that begins now, possibly within another one. */
+    public int getRangePosition() {
+        return ranges.size();
+    }
+
     /**
-     * At READ COMMITTED, removes the ranges of the closed cursors, and returns whether another transaction has written
-     * in a part that they had passed.
+     * At READ COMMITTED, removes the ranges of the cursors that were opened and closed after {@code rangePosition}, and
+     * returns whether another transaction has written in a part that they had passed.
      */
-    public boolean endScan() {
+    public boolean endScan(int rangePosition) {
         boolean missedWrite = false;
-        while (!transaction.isRepeatableRead() && !ranges.isEmpty()) {
+        while (!transaction.isRepeatableRead() && ranges.size() > rangePosition) {
             RangeLock range = ranges.getLast();
             removeRange(range);
             missedWrite |= range.hasMissedWrite();

@@ -75,7 +75,7 @@ public final class Binding {
         return parameters;
     }
 
-    void addGuard(TypeGuard guard) {
+    public void addGuard(TypeGuard guard) {
         guards.add(guard);
     }
 

@@ -19,6 +19,11 @@ public interface EvaluationContext {
         return false;
     }
 
+    /** Returns the current row of the enclosing query or join to which its plan has assigned {@code slot}. */
+    default @Nullable Object[] getOuterRow(int slot) {
+        throw new UnsupportedOperationException("an expression outside a query has no outer row: slot=" + slot);
+    }
+
     ZoneId getTimeZone();
 
     /** Throws if {@code value} cannot be read as a date in this context. */

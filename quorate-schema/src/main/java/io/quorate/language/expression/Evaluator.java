@@ -15,14 +15,17 @@ public interface Evaluator {
     @Nullable
     Object evaluate(@Nullable Object[] row, EvaluationContext context);
 
-    record ColumnValue(int position, boolean isAggregate) implements Evaluator {
+    /** Reads the row itself, or the row of an enclosing query or join that {@code outerSlot} holds. */
+    record ColumnValue(int position, boolean isAggregate, int outerSlot) implements Evaluator {
+        public static final int NO_SLOT = -1;
+
         public ColumnValue(int position) {
-            this(position, false);
+            this(position, false, NO_SLOT);
         }
 
         @Override
         public @Nullable Object evaluate(@Nullable Object[] row, EvaluationContext context) {
-            return row[position];
+            return (outerSlot == NO_SLOT ? row : context.getOuterRow(outerSlot))[position];
         }
     }
 

@@ -73,6 +73,13 @@ public record Expression(
         return evaluator instanceof Evaluator.ColumnValue column && !column.isAggregate();
     }
 
+    /** Returns the position of this column in the row itself, or -1 for an outer column or any other expression. */
+    public int findRowPosition() {
+        return evaluator instanceof Evaluator.ColumnValue column && column.outerSlot() == Evaluator.ColumnValue.NO_SLOT
+                ? column.position()
+                : -1;
+    }
+
     public boolean isNullLiteral() {
         return coercibility == Coercibility.IGNORABLE;
     }

@@ -87,14 +87,24 @@ record ExpressionParser(TokenCursor cursor) {
             } else if (COMPARISON_OPERATORS.contains(cursor.peekToken(0).text())) {
                 String operator = cursor.readToken().text().replace("!=", "<>");
                 if (cursor.isNextAnyOf("ANY", "SOME", "ALL") && new QueryParser(cursor).isSubqueryAt(1)) {
-                    throw SqlException.unsupported("ANY, SOME and ALL subqueries");
+                    left = readQuantifiedComparison(operator, left);
+                } else {
+                    left = addLevel(new RowComparisons(cursor)
+                            .createComparison(operator, left, readSubtree(this::readPredicate)));
                 }
-                left = addLevel(
-                        new RowComparisons(cursor).createComparison(operator, left, readSubtree(this::readPredicate)));
             } else {
                 return left;
             }
         }
+    }
+
+    /** {@code = ANY} is IN, and {@code <> ALL} is NOT IN. */
+    private Node readQuantifiedComparison(String operator, Node operand) {
+        boolean isAll = cursor.readToken().hasText("ALL");
+        if (!operator.equals(isAll ? "<>" : "=")) {
+            throw SqlException.unsupported("ANY, SOME and ALL subqueries other than = ANY and <> ALL");
+        }
+        return negateIf(isAll, readMembership(operand));
     }
 
     private Node readPredicate() {

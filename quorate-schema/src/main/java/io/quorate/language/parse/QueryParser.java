@@ -3,6 +3,7 @@ package io.quorate.language.parse;
 import io.quorate.base.SqlException;
 import io.quorate.language.syntax.Node;
 import io.quorate.language.syntax.Statement;
+import io.quorate.language.syntax.StatementWalker;
 import io.quorate.language.syntax.TableSource;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,6 +58,12 @@ record QueryParser(TokenCursor cursor) {
             }
             if (cursor.listTokensFrom(start).stream().anyMatch(token -> token.hasText("HIGH_PRIORITY"))) {
                 throw SqlException.unsupported("HIGH_PRIORITY together with a locking clause");
+            }
+            if (query.from() instanceof TableSource.Derived union
+                    && union.alias().isEmpty()
+                    && !StatementWalker.listTables(query).isEmpty()) {
+                throw SqlException.unsupported(
+                        "a locking clause after a UNION or a limited query; put it in the parentheses of each query");
             }
             query = query.withLocking(locking);
         }
@@ -151,14 +158,14 @@ record QueryParser(TokenCursor cursor) {
         cursor.refuseAny("TABLE and VALUES as queries", "TABLE", "VALUES");
         cursor.expectKeywords("SELECT");
         SelectListParser selectList = new SelectListParser(cursor);
-        boolean distinct = selectList.readModifiers();
+        SelectListParser.Modifiers modifiers = selectList.readModifiers();
         List<Statement.SelectItem> items = selectList.readItems();
         cursor.refuseAny("SELECT INTO", "INTO");
         TableSource from = cursor.acceptKeywords("FROM") && !cursor.acceptKeywords("DUAL")
                 ? new TableParser(cursor).readSources()
                 : null;
-        if (items.getFirst().equals(SelectListParser.ALL_COLUMNS) && mergesColumns(from)) {
-            throw SqlException.unsupported("SELECT * from a join with USING; name the columns");
+        if (from != null && modifiers.straightJoin()) {
+            from = TableParser.fixJoinOrder(from);
         }
         ExpressionParser expressions = new ExpressionParser(cursor);
         Node where = expressions.acceptClause("WHERE");
@@ -168,13 +175,14 @@ record QueryParser(TokenCursor cursor) {
         }
         Node having = expressions.acceptClause("HAVING");
         cursor.refuseAny("window functions", "WINDOW", "QUALIFY");
-        return new Statement.Select(distinct, items, from, Statement.Selection.of(where), groupBy, having, null);
+        return new Statement.Select(
+                modifiers.distinct(), items, from, Statement.Selection.of(where), groupBy, having, null);
     }
 
-    /** MySQL moves the columns that a join merges to the front of {@code *}. */
-    private static boolean mergesColumns(@Nullable TableSource source) {
+    private static boolean hasTable(@Nullable TableSource source, String alias) {
         return source instanceof TableSource.Join join
-                && (!join.usingColumns().isEmpty() || mergesColumns(join.left()) || mergesColumns(join.right()));
+                ? hasTable(join.left(), alias) || hasTable(join.right(), alias)
+                : source instanceof TableSource.Named table && table.alias().equals(alias);
     }
 
     private Statement.Locking readLocking(@Nullable TableSource source) {
@@ -183,12 +191,11 @@ record QueryParser(TokenCursor cursor) {
         }
         cursor.expectKeywords("FOR");
         boolean exclusive = cursor.readKeyword("UPDATE", "SHARE").equals("UPDATE");
-        if (cursor.acceptKeywords("OF")) {
-            String name = cursor.readIdentifier();
-            if (!(source instanceof TableSource.Named table && table.alias().equals(name))
-                    || cursor.isNextAnyOf(".", ",")) {
-                throw SqlException.unsupported("a locking clause with OF and anything but the alias of the only table");
-            }
+        List<String> aliases = cursor.acceptKeywords("OF") ? cursor.readList(cursor::readIdentifier) : List.of();
+        if (!aliases.stream().allMatch(alias -> hasTable(source, alias))
+                || Set.copyOf(aliases).size() < aliases.size()
+                || (!aliases.isEmpty() && cursor.isNextAnyOf("."))) {
+            throw SqlException.unsupported("a locking clause with OF and anything but distinct aliases of tables");
         }
         return new Statement.Locking(
                 exclusive,
@@ -196,6 +203,7 @@ record QueryParser(TokenCursor cursor) {
                         ? Statement.LockWait.NOWAIT
                         : cursor.acceptKeywords("SKIP", "LOCKED")
                                 ? Statement.LockWait.SKIP_LOCKED
-                                : Statement.LockWait.WAIT);
+                                : Statement.LockWait.WAIT,
+                aliases);
     }
 }

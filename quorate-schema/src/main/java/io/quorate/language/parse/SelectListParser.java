@@ -21,8 +21,10 @@ record SelectListParser(TokenCursor cursor) {
             ALL DISTINCT DISTINCTROW HIGH_PRIORITY STRAIGHT_JOIN SQL_SMALL_RESULT SQL_BIG_RESULT SQL_BUFFER_RESULT
             SQL_NO_CACHE""");
 
-    /** Returns whether the modifiers include DISTINCT. */
-    boolean readModifiers() {
+    /** The modifiers that have an effect. */
+    record Modifiers(boolean distinct, boolean straightJoin) {}
+
+    Modifiers readModifiers() {
         Set<String> modifiers = new HashSet<>();
         while (MODIFIERS.contains(cursor.peekToken(0).text())) {
             modifiers.add(cursor.readToken().text());
@@ -32,7 +34,7 @@ record SelectListParser(TokenCursor cursor) {
         if (distinct && modifiers.contains("ALL")) {
             cursor.deferError(new SqlException(ErrorCode.INCORRECT_USAGE, "Incorrect usage of ALL and DISTINCT"));
         }
-        return distinct;
+        return new Modifiers(distinct, modifiers.contains("STRAIGHT_JOIN"));
     }
 
     List<Statement.SelectItem> readItems() {

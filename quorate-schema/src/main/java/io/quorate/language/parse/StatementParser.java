@@ -92,9 +92,16 @@ public final class StatementParser {
 
     private Statement readExplain() {
         Token second = cursor.peekToken(1);
-        if (DATA_KEYWORDS.contains(second.text())) {
+        boolean isTree = cursor.peekToken(3).hasText("TREE");
+        boolean hasFormat = second.hasText("FORMAT")
+                && cursor.peekToken(2).hasText("=")
+                && (isTree || cursor.peekToken(3).hasText("TRADITIONAL"));
+        if (DATA_KEYWORDS.contains(cursor.peekToken(hasFormat ? 4 : 1).text())) {
             cursor.readToken();
-            return new Statement.Explain(readDataStatement());
+            if (hasFormat) {
+                cursor.expectKeywords("FORMAT", "=", isTree ? "TREE" : "TRADITIONAL");
+            }
+            return new Statement.Explain(readDataStatement(), hasFormat && isTree);
         }
         if (ReservedWords.isReserved(second.text()) || cursor.peekToken(2).hasText("=")) {
             throw SqlException.unsupported("EXPLAIN " + second.text());

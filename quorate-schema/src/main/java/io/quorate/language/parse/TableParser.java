@@ -16,12 +16,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Parses table references: names, aliases, index hints, derived tables and joins. */
 record TableParser(TokenCursor cursor) {
+    private static final String[] JOIN_KEYWORDS = {"JOIN", "INNER", "CROSS", "STRAIGHT_JOIN", "LEFT", "RIGHT", "NATURAL"
+    };
+
     /** Reads a comma-separated list, which is a cross join that binds more weakly than JOIN. */
     TableSource readSources() {
         return cursor.getNesting().readSubtree(() -> {
             TableSource left = readJoins();
             while (cursor.acceptKeywords(",")) {
-                left = cursor.getNesting().addLevel(new TableSource.Join(left, readJoins(), false, null, List.of()));
+                left = cursor.getNesting()
+                        .addLevel(new TableSource.Join(
+                                left, readJoins(), TableSource.JoinKind.INNER, null, List.of(), false, false));
             }
             return left;
         });
@@ -52,41 +57,57 @@ record TableParser(TokenCursor cursor) {
     private TableSource readJoins() {
         return cursor.getNesting().readSubtree(() -> {
             TableSource left = readFactor();
-            while (cursor.isNextAnyOf("JOIN", "INNER", "CROSS", "STRAIGHT_JOIN", "LEFT")) {
+            while (cursor.isNextAnyOf(JOIN_KEYWORDS)) {
                 left = cursor.getNesting().addLevel(readJoin(left));
             }
-            cursor.refuseAny("RIGHT and NATURAL joins", "RIGHT", "NATURAL");
+
             return left;
         });
     }
 
     private TableSource readJoin(TableSource left) {
-        String keyword = cursor.readToken().text();
-        boolean outer = keyword.equals("LEFT");
+        boolean isNatural = cursor.acceptKeywords("NATURAL");
+        String keyword = isNatural
+                ? cursor.readKeyword("JOIN", "INNER", "LEFT", "RIGHT")
+                : cursor.readToken().text();
+        boolean outer = keyword.equals("LEFT") || keyword.equals("RIGHT");
         if (!keyword.endsWith("JOIN") && !(outer && cursor.acceptKeywords("OUTER", "JOIN"))) {
             cursor.expectKeywords("JOIN");
         }
         TableSource right = cursor.getNesting().readSubtree(this::readFactor);
-        Node condition = new ExpressionParser(cursor).acceptClause("ON");
-        List<String> usingColumns = condition == null && cursor.acceptKeywords("USING")
+        Node condition = isNatural ? null : new ExpressionParser(cursor).acceptClause("ON");
+        List<String> usingColumns = condition == null && !isNatural && cursor.acceptKeywords("USING")
                 ? cursor.readParenthesizedList(cursor::readIdentifier)
                 : List.of();
-        if (outer && condition == null && usingColumns.isEmpty()) {
-            cursor.refuseAny(
-                    "nested joins without parentheses",
-                    "JOIN",
-                    "INNER",
-                    "CROSS",
-                    "STRAIGHT_JOIN",
-                    "LEFT",
-                    "RIGHT",
-                    "NATURAL");
+        if (outer && !isNatural && condition == null && usingColumns.isEmpty()) {
+            cursor.refuseAny("nested joins without parentheses", JOIN_KEYWORDS);
             throw cursor.createSyntaxError(cursor.peekToken(0));
         }
         if (left instanceof TableSource.Join && !cursor.peekToken(1).hasText("DUPLICATE")) {
             cursor.refuseAny("nested joins without parentheses", "ON", "USING");
         }
-        return new TableSource.Join(left, right, outer, condition, usingColumns);
+        return new TableSource.Join(
+                left,
+                right,
+                outer ? TableSource.JoinKind.valueOf(keyword) : TableSource.JoinKind.INNER,
+                condition,
+                usingColumns,
+                isNatural,
+                keyword.equals("STRAIGHT_JOIN"));
+    }
+
+    /** Returns {@code source} with the join order of SELECT STRAIGHT_JOIN. */
+    static TableSource fixJoinOrder(TableSource source) {
+        return source instanceof TableSource.Join join
+                ? new TableSource.Join(
+                        fixJoinOrder(join.left()),
+                        fixJoinOrder(join.right()),
+                        join.kind(),
+                        join.condition(),
+                        join.usingColumns(),
+                        join.isNatural(),
+                        true)
+                : source;
     }
 
     private TableSource readFactor() {

@@ -9,6 +9,12 @@ public final class SqlLimits {
     public static final int MAX_LITERAL_COUNT = (int) (2_000_000 * HEAP_FACTOR);
     public static final int MAX_PARAMETER_COUNT = 65_535;
 
+    /** The tables of one FROM clause, as in MySQL. */
+    public static final int MAX_JOIN_TABLE_COUNT = 61;
+
+    /** The tables of a query and of all queries that enclose it, each of which adds to the depth of the stack. */
+    public static final int MAX_NESTED_TABLE_COUNT = 128;
+
     public static final int MAX_ROW_BYTES = 16 << 20;
     public static final int MAX_STRING_BYTES = MAX_ROW_BYTES;
 

@@ -36,6 +36,9 @@ public final class StatementMemory {
     private long attemptBytes;
     private long scopeBytes = NO_SCOPE;
 
+    /** The part of {@link #attemptBytes} that the key ranges of running scans hold. */
+    private long keyBytes;
+
     /**
      * {@code holdsLocks} returns whether other statements can be waiting for a lock of this statement's session.
      * {@code highUsageListener} is called before the statement allocates more than 1 MiB.
@@ -67,6 +70,22 @@ public final class StatementMemory {
         attemptBytes += bytes;
     }
 
+    /** Adds memory for key ranges, which is held until {@link #releaseKeyBytes} or {@link #endAttempt}. */
+    public void addKeyBytes(long bytes) {
+        addAttemptBytes(bytes);
+        keyBytes += bytes;
+    }
+
+    public long getKeyBytes() {
+        return keyBytes;
+    }
+
+    /** Releases the key ranges that were added since {@link #getKeyBytes} returned {@code mark}. */
+    public void releaseKeyBytes(long mark) {
+        attemptBytes -= keyBytes - mark;
+        keyBytes = mark;
+    }
+
     public long getAttemptBytes() {
         return attemptBytes;
     }
@@ -96,6 +115,22 @@ public final class StatementMemory {
     }
 
     public void closeScope(long mark) {
+        scopeBytes = mark;
+    }
+
+    /**
+     * Leaves all scopes for a nested scan, whose values must not accumulate from row to row. Their memory stays in use.
+     * Returns the argument of {@link #resumeScopes}.
+     */
+    public long suspendScopes() {
+        long mark = scopeBytes;
+        attemptBytes += Math.max(mark, 0);
+        scopeBytes = NO_SCOPE;
+        return mark;
+    }
+
+    public void resumeScopes(long mark) {
+        attemptBytes -= Math.max(mark, 0);
         scopeBytes = mark;
     }
 
@@ -154,6 +189,7 @@ public final class StatementMemory {
     public void endAttempt() {
         rows = null;
         attemptBytes = 0;
+        keyBytes = 0;
         scopeBytes = NO_SCOPE;
     }
 
@@ -213,7 +249,7 @@ public final class StatementMemory {
         return statementBytes + attemptBytes + Math.max(scopeBytes, 0) + (rows == null ? 0 : rows.getUsedBytes());
     }
 
-    private long getLimitBytes() {
+    public long getLimitBytes() {
         return Math.min(SqlLimits.MAX_STATEMENT_MEMORY_BYTES, admission.getMaxStatementBytes());
     }
 

@@ -39,6 +39,25 @@ public sealed interface Node {
         return nodes;
     }
 
+    /** Returns the query of a scalar, EXISTS or IN subquery, and null for any other node. */
+    default Statement.@Nullable Select findQuery() {
+        return switch (this) {
+            case ScalarSubquery scalar -> scalar.query();
+            case Exists exists -> exists.query();
+            case InSubquery in -> in.query();
+            default -> null;
+        };
+    }
+
+    default boolean isSubquery() {
+        return findQuery() != null;
+    }
+
+    /** Returns the conjunction of {@code operands}, or null if there are none. */
+    static @Nullable Node combineConjuncts(List<Node> operands) {
+        return operands.isEmpty() ? null : operands.size() == 1 ? operands.getFirst() : new Call("AND", operands);
+    }
+
     /** Returns whether MySQL treats the value as a truth value, and not as any other integer. */
     default boolean isPredicate() {
         return this instanceof Call call

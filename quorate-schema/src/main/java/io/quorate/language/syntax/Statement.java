@@ -51,7 +51,8 @@ public sealed interface Statement {
     record Delete(TableSource.Named table, TableSource.@Nullable Named target, Selection selection, boolean ignore)
             implements DataStatement {}
 
-    record Explain(DataStatement statement) implements Statement {}
+    /** {@code isTree} stands for FORMAT=TREE. */
+    record Explain(DataStatement statement, boolean isTree) implements Statement {}
 
     /** BEGIN or START TRANSACTION; {@code readOnly} is null if no access mode is given. */
     record Begin(@Nullable Boolean readOnly, boolean consistentSnapshot) implements Statement {}
@@ -111,10 +112,18 @@ public sealed interface Statement {
         }
     }
 
-    /** FOR UPDATE or FOR SHARE. */
-    record Locking(boolean exclusive, LockWait lockWait) {
+    /** FOR UPDATE or FOR SHARE, of the tables with {@code aliases}, or of all tables of its query if that is empty. */
+    record Locking(boolean exclusive, LockWait lockWait, List<String> aliases) {
         public static final Locking FOR_UPDATE = new Locking(true, LockWait.WAIT);
         public static final Locking FOR_SHARE = new Locking(false, LockWait.WAIT);
+
+        public Locking(boolean exclusive, LockWait lockWait) {
+            this(exclusive, lockWait, List.of());
+        }
+
+        boolean appliesTo(TableSource.Named table) {
+            return aliases.isEmpty() || aliases.contains(table.alias());
+        }
     }
 
     /** The action on a row that another transaction has locked. */

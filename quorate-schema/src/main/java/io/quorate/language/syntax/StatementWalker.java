@@ -41,6 +41,11 @@ public final class StatementWalker {
         return List.copyOf(walker.tables);
     }
 
+    /** Returns whether {@code expression} has a subquery with a table. */
+    public static boolean namesTable(Node expression) {
+        return !listTables(new Statement.Do(List.of(expression))).isEmpty();
+    }
+
     private void walkStatement(Statement statement) {
         switch (statement) {
             case Statement.Select select -> {
@@ -93,7 +98,7 @@ public final class StatementWalker {
             case null -> {}
             case TableSource.Named table ->
                 tables.add(
-                        locking == null
+                        locking == null || !locking.appliesTo(table)
                                 ? new TableReference(table, defaultMode, Statement.LockWait.WAIT)
                                 : new TableReference(
                                         table,

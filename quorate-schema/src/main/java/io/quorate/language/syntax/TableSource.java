@@ -9,13 +9,28 @@ public sealed interface TableSource {
     record Named(@Nullable String database, String name, String alias, boolean aliased, List<IndexHint> hints)
             implements TableSource {}
 
-    /** An inner or left outer join. */
+    /**
+     * A join of two operands.
+     *
+     * @param isNatural whether it compares the columns that both operands have, in place of {@code usingColumns}
+     * @param isStraight whether the tables of the preserved operand, or else of the left one, must be read first
+     */
     record Join(
             TableSource left,
             TableSource right,
-            boolean outer,
+            JoinKind kind,
             @Nullable Node condition,
-            List<String> usingColumns) implements TableSource {}
+            List<String> usingColumns,
+            boolean isNatural,
+            boolean isStraight)
+            implements TableSource {}
+
+    /** Which operand of a join keeps its rows without a match. */
+    enum JoinKind {
+        INNER,
+        LEFT,
+        RIGHT
+    }
 
     /** The union of one or more queries, without duplicates among the first {@code distinctBranchCount}. */
     record Derived(List<Statement.Select> branches, int distinctBranchCount, String alias) implements TableSource {}

@@ -102,9 +102,23 @@ public final class AccessPath {
             return indexNumber == TableLayout.PRIMARY ? "ALL" : "index";
         }
         if (hasSinglePrefix() && templates.getFirst().bounds().isEmpty()) {
-            return uniqueLookup ? "const" : "ref";
+            return !uniqueLookup ? "ref" : isCorrelated() ? "eq_ref" : "const";
         }
         return "range";
+    }
+
+    /** Returns whether an outer row supplies a value for an equality in each alternative of the predicate. */
+    public boolean hasCorrelatedEquality() {
+        return templates.stream().allMatch(RangeTemplate::hasCorrelatedEquality);
+    }
+
+    /** Returns whether the ranges depend on an outer row. */
+    public boolean isCorrelated() {
+        return !isFullScan() && templates.stream().anyMatch(RangeTemplate::isCorrelated);
+    }
+
+    public boolean hasAtMostOneRow() {
+        return uniqueLookup && hasSinglePrefix();
     }
 
     boolean isUniqueLookup() {

@@ -36,6 +36,10 @@ public final class AccessPlanner {
     private static final double ASSUMED_ROW_COUNT = 1_000_000;
     private static final double ASSUMED_LIMIT = 50;
     private static final double EQUALITY_SELECTIVITY = 0.001;
+
+    /** An equality with an outer column usually follows a foreign key, and so beats one with a constant. */
+    private static final double CORRELATED_SELECTIVITY = 0.000_01;
+
     private static final double SMALL_DOMAIN_SELECTIVITY = 0.1;
     private static final double CLOSED_RANGE_SELECTIVITY = 0.01;
     private static final double OPEN_RANGE_SELECTIVITY = 0.2;
@@ -53,7 +57,8 @@ public final class AccessPlanner {
     private final @Nullable ConstantCondition constantCondition;
     private final List<List<KeyCondition>> alternatives;
 
-    private AccessPlanner(TableLayout table, ExpressionBinder binder, AccessRequest request) {
+    private AccessPlanner(TableLayout table, ScanBindings bindings, AccessRequest request) {
+        ExpressionBinder binder = bindings.getBinder();
         this.table = table;
         this.request = request;
         ConstantCondition.shareSideEffects(request.where(), binder);
@@ -61,25 +66,29 @@ public final class AccessPlanner {
                 request.where() == null ? null : WideColumnComparisons.rewritePredicate(request.where(), binder);
         filter = binder.bindCondition(predicate);
         constantCondition = ConstantCondition.deriveCondition(request.where(), binder);
-        alternatives = new ConditionAnalyzer(binder, table.getDefinition()).listAlternatives(predicate);
+        alternatives = new ConditionAnalyzer(bindings).listAlternatives(addResidual(predicate, request));
     }
 
-    /** {@code binder} resolves the columns of {@code table} to their positions. */
-    public static AccessPath planAccess(TableLayout table, ExpressionBinder binder, AccessRequest request) {
-        return new AccessPlanner(table, binder, request).choosePath();
+    public static AccessPath planAccess(TableLayout table, ScanBindings bindings, AccessRequest request) {
+        return new AccessPlanner(table, bindings, request).choosePath();
+    }
+
+    private static @Nullable Node addResidual(@Nullable Node predicate, AccessRequest request) {
+        Node residual = request.residual();
+        return residual == null ? predicate : predicate == null ? residual : Node.Call.of("AND", predicate, residual);
     }
 
     /** Returns null if {@code path}, the plan of {@code request}, looks up values and therefore excludes keys. */
     public static @Nullable KeyRestriction planRestriction(
-            AccessPath path, ExpressionBinder binder, AccessRequest request) {
-        Node predicate = Objects.requireNonNullElse(request.where(), Node.Literal.of(1L));
+            AccessPath path, ScanBindings bindings, AccessRequest request) {
+        Node predicate = Objects.requireNonNullElse(addResidual(request.where(), request), Node.Literal.of(1L));
         if (path.getTemplates().stream()
                         .noneMatch(template -> template.equalities().isEmpty())
                 && !predicate.containsNode(
                         node -> KeyRestriction.isRowComparisonWithoutRanges(node, path.getTable()))) {
             return null;
         }
-        return new KeyRestriction(path.getTable(), listAllowedIndexes(path.getTable(), request), predicate, binder);
+        return new KeyRestriction(path.getTable(), listAllowedIndexes(path.getTable(), request), predicate, bindings);
     }
 
     private AccessPath choosePath() {
@@ -104,8 +113,11 @@ public final class AccessPlanner {
 
     /** Returns whether {@code path} can replace {@code chosen} and uses a condition that the latter does not. */
     private static boolean mayBeSmaller(AccessPath path, AccessPath chosen) {
+        // A probe for each outer row would cost more than it saves.
         return !chosen.isUniqueLookup()
+                && !chosen.isCorrelated()
                 && !path.isFullScan()
+                && listConditions(path).stream().allMatch(condition -> condition.candidates() == null)
                 && (path.isOrdered() || !chosen.isOrdered())
                 && !listConditions(chosen).containsAll(listConditions(path));
     }
@@ -118,7 +130,7 @@ public final class AccessPlanner {
 
     private boolean @Nullable [] listConditionColumns() {
         Node where = request.where();
-        if (where == null || where.containsNode(AccessPlanner::isSubquery)) {
+        if (where == null || where.containsNode(Node::isSubquery)) {
             return null;
         }
         boolean[] columns = new boolean[table.getColumnCount()];
@@ -128,10 +140,6 @@ public final class AccessPlanner {
                     node instanceof Node.ColumnName column && column.name().equalsIgnoreCase(name));
         }
         return Arrays.equals(columns, request.columns()) ? null : columns;
-    }
-
-    static boolean isSubquery(Node node) {
-        return node instanceof Node.ScalarSubquery || node instanceof Node.Exists || node instanceof Node.InSubquery;
     }
 
     private static List<Integer> listAllowedIndexes(TableLayout table, AccessRequest request) {
@@ -201,7 +209,8 @@ public final class AccessPlanner {
     }
 
     private double estimateCost(AccessPath path, double resultRowCount) {
-        if (path.isPrimaryLookup()) {
+        if (path.isPrimaryLookup()
+                && listConditions(path).stream().allMatch(condition -> condition.candidates() == null)) {
             return 0;
         }
         double entryCost = path.isCovering()
@@ -229,8 +238,10 @@ public final class AccessPlanner {
             boolean smallDomain = kind == TypeKind.TINYINT
                     || kind == TypeKind.ENUM
                     || equality.operator() == KeyCondition.Operator.NULL_SAFE_EQUAL;
-            rowsPerPrefix *= smallDomain ? SMALL_DOMAIN_SELECTIVITY : EQUALITY_SELECTIVITY;
-            prefixCount *= equality.values().size();
+            rowsPerPrefix *= smallDomain
+                    ? SMALL_DOMAIN_SELECTIVITY
+                    : equality.isCorrelated() ? CORRELATED_SELECTIVITY : EQUALITY_SELECTIVITY;
+            prefixCount *= equality.estimatedValueCount();
         }
         double rowCount = prefixCount * (template.unique() ? 1 : 2 + rowsPerPrefix);
         return template.equalities().isEmpty()

@@ -5,7 +5,6 @@ import io.quorate.language.expression.Expression;
 import io.quorate.language.function.ExpressionBinder;
 import io.quorate.language.syntax.Node;
 import io.quorate.language.syntax.Statement;
-import io.quorate.schema.TableDefinition;
 import io.quorate.schema.TypeKind;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** Derives key conditions that a predicate implies. The predicate itself is still evaluated for every row. */
 final class ConditionAnalyzer {
     private static final int MAX_CROSS_PRODUCT_SIZE = 64;
+
     private static final List<List<KeyCondition>> UNRESTRICTED = List.of(List.of());
     private static final Map<String, KeyCondition.Operator> OPERATORS = Map.of(
             "=",
@@ -32,16 +32,19 @@ final class ConditionAnalyzer {
             "<=",
             KeyCondition.Operator.LESS_OR_EQUAL);
 
+    private final ScanBindings bindings;
     private final ExpressionBinder binder;
-    private final TableDefinition table;
 
-    ConditionAnalyzer(ExpressionBinder binder, TableDefinition table) {
-        this.binder = binder;
-        this.table = table;
+    ConditionAnalyzer(ScanBindings bindings) {
+        this.bindings = bindings;
+        binder = bindings.getBinder();
     }
 
     /** Returns alternatives, each a conjunction, of which every matching row satisfies at least one. */
     List<List<KeyCondition>> listAlternatives(@Nullable Node predicate) {
+        if (predicate instanceof Node.InSubquery membership) {
+            return analyzeMembership(membership);
+        }
         if (!(predicate instanceof Node.Call call)) {
             return UNRESTRICTED;
         }
@@ -78,7 +81,7 @@ final class ConditionAnalyzer {
         List<Node> operands = call.arguments();
         KeyCondition.Operator operator = OPERATORS.get(call.name());
         if (operator != null) {
-            return operands.getFirst() instanceof Node.ColumnName
+            return findPosition(operands.getFirst()) >= 0
                     ? createConditions(call.name(), operator, operands)
                     : createConditions(call.name(), operator.swapOperands(), operands.reversed());
         }
@@ -102,6 +105,34 @@ final class ConditionAnalyzer {
         };
     }
 
+    /** Returns the position of the column of the scanned table that {@code node} names, or -1. */
+    private int findPosition(Node node) {
+        return node instanceof Node.ColumnName ? binder.bindNode(node).findRowPosition() : -1;
+    }
+
+    private List<List<KeyCondition>> analyzeMembership(Node.InSubquery membership) {
+        int position = findPosition(membership.operand());
+        ScanBindings.Candidates candidates = position < 0 ? null : bindings.bindCandidates(membership);
+        if (candidates == null) {
+            return UNRESTRICTED;
+        }
+        Expression column = binder.bindNode(membership.operand());
+        Expression candidate = Expression.ofColumn(candidates.values().type(), true, 0);
+        Comparison comparison = Comparison.of(List.of(column, candidate), "=");
+        return comparison.matchesIndexOrder(column.type()) && !roundsColumn(comparison, column)
+                ? List.of(List.of(new KeyCondition(
+                        position,
+                        KeyCondition.Operator.EQUAL,
+                        List.of(comparison.convertOperand(candidate)),
+                        candidates.values(),
+                        candidates.estimatedCount())))
+                : UNRESTRICTED;
+    }
+
+    private static boolean roundsColumn(Comparison comparison, Expression column) {
+        return comparison.domain() == Comparison.Domain.DOUBLE && WideColumnComparisons.isWide(column.type());
+    }
+
     /** Such a call has a side effect, but the same one in every evaluation, so MySQL also uses it as a key. */
     private static boolean assignsLiteralInsertId(Node node) {
         if (node instanceof Node.ScalarSubquery(Statement.Select query)) {
@@ -121,12 +152,13 @@ final class ConditionAnalyzer {
     /** Returns the alternatives for a comparison of the first operand, which restrict nothing if no index can answer it. */
     private List<List<KeyCondition>> createConditions(
             String operation, KeyCondition.Operator operator, List<Node> operandNodes) {
-        if (!(operandNodes.getFirst() instanceof Node.ColumnName name)) {
+        int position = findPosition(operandNodes.getFirst());
+        if (position < 0) {
             return UNRESTRICTED;
         }
         List<Expression> operands = binder.bindAll(operandNodes);
         Expression column = operands.getFirst();
-        if (column.getKind() == TypeKind.JSON
+        if (operands.stream().anyMatch(operand -> operand.getKind() == TypeKind.JSON)
                 || (operator == KeyCondition.Operator.LIKE && !column.getKind().isString())
                 || (column.getKind().isEnumOrSet() && !operator.isEquality())) {
             return UNRESTRICTED;
@@ -136,15 +168,16 @@ final class ConditionAnalyzer {
         for (int index = 1; index < operands.size(); index++) {
             Expression value = operands.get(index);
             Comparison comparison = Comparison.of(operator.isEquality() ? List.of(column, value) : operands, operation);
-            boolean hasOneValue = value.constant() || assignsLiteralInsertId(operandNodes.get(index));
+            boolean hasOneValue = value.constant()
+                    || assignsLiteralInsertId(operandNodes.get(index))
+                    || bindings.isInvariant(operandNodes.get(index));
             if (!hasOneValue || !comparison.matchesIndexOrder(column.type())) {
                 return UNRESTRICTED;
             }
-            roundsColumn |=
-                    comparison.domain() == Comparison.Domain.DOUBLE && WideColumnComparisons.isWide(column.type());
+            roundsColumn |= roundsColumn(comparison, column);
             values.add(comparison.convertOperand(value));
         }
-        int position = table.findColumnPosition(name.name());
+
         if (operation.equals("BETWEEN")) {
             return List.of(createRange(position, values.getFirst(), values.getLast(), roundsColumn));
         }

@@ -130,7 +130,7 @@ public interface ConstantCondition {
     }
 
     static boolean dependsOnRows(Node operand) {
-        return operand.containsNode(node -> node instanceof Node.ColumnName || AccessPlanner.isSubquery(node));
+        return operand.containsNode(node -> node instanceof Node.ColumnName || node.isSubquery());
     }
 
     private static boolean readsVariable(Node node) {

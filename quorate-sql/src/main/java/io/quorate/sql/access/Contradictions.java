@@ -1,7 +1,6 @@
 package io.quorate.sql.access;
 
 import io.quorate.language.expression.Conversions;
-import io.quorate.language.expression.Evaluator;
 import io.quorate.language.expression.Expression;
 import io.quorate.language.function.ExpressionBinder;
 import io.quorate.language.syntax.Node;
@@ -37,7 +36,9 @@ final class Contradictions {
         for (List<ColumnTest> tests : groupByColumn(conjuncts).values()) {
             if (tests.size() > 1) {
                 tests.stream()
-                        .filter(test -> test.call.name().equals("=") && comparesIntegerConstants(test, binder))
+                        .filter(test -> test.call.name().equals("=")
+                                && getPosition(test, binder) >= 0
+                                && comparesIntegerConstants(test, binder))
                         .findFirst()
                         .ifPresent(equality -> checks.add(createCheck(equality, tests, binder)));
             }
@@ -74,7 +75,7 @@ final class Contradictions {
     }
 
     private static int getPosition(ColumnTest test, ExpressionBinder binder) {
-        return ((Evaluator.ColumnValue) binder.bindNode(test.column).evaluator()).position();
+        return binder.bindNode(test.column).findRowPosition();
     }
 
     /** Only one integer satisfies {@code equality}, so the scan would evaluate {@code tests} with that value too. */

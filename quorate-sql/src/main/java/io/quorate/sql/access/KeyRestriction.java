@@ -41,12 +41,14 @@ public final class KeyRestriction {
 
     private final TableLayout table;
     private final List<Integer> indexNumbers;
+    private final ConditionAnalyzer analyzer;
     private final Ranges ranges;
 
-    KeyRestriction(TableLayout table, List<Integer> indexNumbers, Node predicate, ExpressionBinder binder) {
+    KeyRestriction(TableLayout table, List<Integer> indexNumbers, Node predicate, ScanBindings bindings) {
         this.table = table;
         this.indexNumbers = indexNumbers;
-        ranges = bindCondition(predicate, binder);
+        analyzer = new ConditionAnalyzer(bindings);
+        ranges = bindCondition(predicate, bindings.getBinder());
     }
 
     public boolean excludesKeys(EvaluationContext context) {
@@ -76,7 +78,7 @@ public final class KeyRestriction {
                     .flatMap(operand -> operand.compute(number, context).stream())
                     .collect(Collectors.toCollection(ArrayList::new)));
         }
-        List<KeyCondition> equalities = listIntegerEqualities(call, binder);
+        List<KeyCondition> equalities = listIntegerEqualities(call);
         return (number, context) -> areContradictory(equalities, context)
                 ? List.of()
                 : operands.stream()
@@ -84,8 +86,8 @@ public final class KeyRestriction {
                         .reduce(ALL_KEYS, KeyRange::intersectRanges);
     }
 
-    private List<KeyCondition> listIntegerEqualities(Node.Call conjunction, ExpressionBinder binder) {
-        ConditionAnalyzer analyzer = new ConditionAnalyzer(binder, table.getDefinition());
+    private List<KeyCondition> listIntegerEqualities(Node.Call conjunction) {
+
         return conjunction.splitOperands("AND").stream()
                 .filter(operand ->
                         operand instanceof Node.Call call && call.name().equals("="))
@@ -152,9 +154,7 @@ public final class KeyRestriction {
             Expression value = binder.bindCondition(node);
             return (_, context) -> !value.constant() || value.isTrue(new Object[0], context) ? ALL_KEYS : List.of();
         }
-        List<KeyCondition> conditions = new ConditionAnalyzer(binder, table.getDefinition())
-                .listAlternatives(node)
-                .getFirst();
+        List<KeyCondition> conditions = analyzer.listAlternatives(node).getFirst();
         if (node instanceof Node.Call call
                 && call.name().equals("ISNULL")
                 && !conditions.isEmpty()

@@ -66,10 +66,11 @@ public final class LockingScan {
                 image -> path.decodeIfMatching(image, context),
                 locksRows,
                 semiConsistent);
+        int rangePosition = transaction.getLocks().getRangePosition();
         try {
             return ranges.stream().allMatch(range -> visitRange(request, range, visitor));
         } finally {
-            missedWrite = transaction.getLocks().endScan();
+            missedWrite = transaction.getLocks().endScan(rangePosition);
         }
     }
 

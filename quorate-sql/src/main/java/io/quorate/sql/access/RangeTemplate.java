@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.quorate.language.expression.Conversions;
 import io.quorate.language.expression.EvaluationContext;
-import io.quorate.language.expression.Expression;
 import io.quorate.language.expression.ValueAccounting;
 import io.quorate.language.function.LikePattern;
 import io.quorate.schema.codec.KeyCodec;
@@ -29,6 +28,10 @@ import org.jspecify.annotations.Nullable;
  */
 record RangeTemplate(KeyCodec keys, List<KeyCondition> equalities, List<KeyCondition> bounds, boolean unique) {
     private static final int MAX_COMBINATION_COUNT = 100_000;
+
+    /** A larger subquery is not read only to narrow a range that an earlier equality has already restricted. */
+    private static final int MAX_LATER_CANDIDATE_COUNT = 1000;
+
     private static final long KEY_OVERHEAD_BYTES = 32;
 
     /**
@@ -45,10 +48,13 @@ record RangeTemplate(KeyCodec keys, List<KeyCondition> equalities, List<KeyCondi
             KeyPart part = keys.getPart(equalities.size());
             List<KeyCondition> candidates = conditions.stream()
                     .filter(condition -> condition.position() == position && canServe(part, condition.operator()))
+                    .filter(condition -> equalities.isEmpty()
+                            || condition.candidates() == null
+                            || condition.estimatedValueCount() <= MAX_LATER_CANDIDATE_COUNT)
                     .toList();
             Optional<KeyCondition> equality = candidates.stream()
                     .filter(condition -> condition.operator().isEquality())
-                    .min(Comparator.comparingInt(condition -> condition.values().size()));
+                    .min(Comparator.comparingInt(KeyCondition::estimatedValueCount));
             if (equality.isEmpty()) {
                 return new RangeTemplate(keys, equalities, candidates, false);
             }
@@ -73,6 +79,14 @@ record RangeTemplate(KeyCodec keys, List<KeyCondition> equalities, List<KeyCondi
         return equalities.isEmpty() && bounds.isEmpty();
     }
 
+    boolean hasCorrelatedEquality() {
+        return equalities.stream().anyMatch(KeyCondition::isCorrelated);
+    }
+
+    boolean isCorrelated() {
+        return hasCorrelatedEquality() || bounds.stream().anyMatch(KeyCondition::isCorrelated);
+    }
+
     boolean hasSinglePrefix() {
         return equalities.stream().allMatch(KeyCondition::hasSingleValue);
     }
@@ -92,7 +106,7 @@ record RangeTemplate(KeyCodec keys, List<KeyCondition> equalities, List<KeyCondi
                     : new KeyRange(prefix, KeyCodec.getPrefixEnd(prefix), unique && complete);
             if (range != null) {
                 context.getStatementMemory()
-                        .addAttemptBytes(KEY_OVERHEAD_BYTES + range.start().length + range.end().length);
+                        .addKeyBytes(KEY_OVERHEAD_BYTES + range.start().length + range.end().length);
                 ranges.add(range);
             }
         }
@@ -101,16 +115,16 @@ record RangeTemplate(KeyCodec keys, List<KeyCondition> equalities, List<KeyCondi
     /** Returns each of {@code prefixes} followed by each value of {@code equality}, or null if those are too many. */
     private static @Nullable List<byte[]> extendPrefixes(
             List<byte[]> prefixes, KeyCondition equality, KeyPart part, EvaluationContext context) {
+        List<@Nullable Object> operands = equality.listValues(context);
         if (prefixes.size() > 1
-                && (!part.isMonotonic()
-                        || (long) prefixes.size() * equality.values().size() > MAX_COMBINATION_COUNT)) {
+                && (!part.isMonotonic() || (long) prefixes.size() * operands.size() > MAX_COMBINATION_COUNT)) {
             return null;
         }
-        int count = prefixes.size() * equality.values().size();
+        int count = prefixes.size() * operands.size();
         context.recordWork(count);
         List<byte[]> extended = new ArrayList<>(count);
-        for (Expression expression : equality.values()) {
-            Object operand = expression.evaluate(context);
+        for (int index = 0; index < operands.size(); index++) {
+            Object operand = operands.get(index);
             ValueAccounting.reserveForKey(operand, part.getType().collation(), context);
 
             KeyValue value = operand == null ? null : KeyValue.of(operand, part.getType(), context.getTimeZone());
@@ -134,7 +148,7 @@ record RangeTemplate(KeyCodec keys, List<KeyCondition> equalities, List<KeyCondi
     }
 
     private static void addKey(byte[] key, List<byte[]> keys, EvaluationContext context) {
-        context.getStatementMemory().addAttemptBytes(KEY_OVERHEAD_BYTES + key.length);
+        context.getStatementMemory().addKeyBytes(KEY_OVERHEAD_BYTES + key.length);
         keys.add(key);
     }
 

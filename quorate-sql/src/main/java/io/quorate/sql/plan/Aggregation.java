@@ -8,20 +8,18 @@ import io.quorate.language.expression.Evaluator;
 import io.quorate.language.expression.Expression;
 import io.quorate.language.expression.SortKeys;
 import io.quorate.language.function.ExpressionBinder;
-import io.quorate.language.runtime.MemoryAccount;
 import io.quorate.language.syntax.Node;
 import io.quorate.language.syntax.Statement;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
-import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The grouping of one query. A group's row is its first input row, followed by the values of the volatile keys and of the aggregates. */
 final class Aggregation {
-    private static final int ACCUMULATOR_BYTES = 96;
 
     private final Scope scope;
     private final List<Node> groupBy;
@@ -32,80 +30,6 @@ final class Aggregation {
     private final List<AggregateFunction> functions = new ArrayList<>();
     /** Whether an expression outside the aggregates may read the first input row of a group. */
     private boolean readsFirstRow;
-
-    /** The state of one group. */
-    private static final class Group {
-        private final @Nullable Object[] firstRow;
-        private final AggregateFunction.Accumulator[] accumulators;
-        private final ExecutionContext context;
-        private final MemoryAccount memory;
-        private long accumulatedBytes;
-
-        Group(@Nullable Object[] firstRow, List<AggregateFunction> functions, ExecutionContext context) {
-            this.firstRow = firstRow;
-            this.context = context;
-            memory = context.getMemory();
-            accumulators = new AggregateFunction.Accumulator[functions.size()];
-            Arrays.setAll(accumulators, index -> functions.get(index).factory().apply(context));
-        }
-
-        boolean addRow(@Nullable Object[] row) {
-            context.recordEvaluations(accumulators.length);
-            long previousBytes = memory.getUsedBytes();
-            for (AggregateFunction.Accumulator accumulator : accumulators) {
-                accumulator.addRow(row);
-            }
-            accumulatedBytes += memory.getUsedBytes() - previousBytes;
-            return true;
-        }
-
-        /** Returns the group's row, and releases the memory of its accumulators. */
-        @Nullable
-        Object[] finishRow() {
-
-            @Nullable Object[] row = Arrays.copyOf(firstRow, firstRow.length + accumulators.length);
-            for (int i = 0; i < accumulators.length; i++) {
-                Object result = accumulators[i].getResult();
-                row[firstRow.length + i] = result;
-                accumulatedBytes += MemoryAccount.getStringLength(result);
-                memory.addBytes(MemoryAccount.getStringLength(result));
-            }
-            memory.addBytes(-accumulatedBytes);
-            return row;
-        }
-    }
-
-    /** Groups rows in a hash table, which holds only the current group if the input is ordered by the keys. */
-    private record GroupedRows(
-            RowSource input, boolean inputOrdered, List<Expression> keys, List<AggregateFunction> functions)
-            implements RowSource {
-        @Override
-        public boolean produceRows(ExecutionContext context, Predicate<@Nullable Object[]> consumer) {
-            SequencedMap<List<@Nullable Object>, Group> groups = new LinkedHashMap<>();
-            boolean exhausted = input.produceRows(context, row -> {
-                @Nullable Object[] key = RowSource.evaluateAll(keys, row, context);
-                Group group = groups.get(Arrays.asList(key));
-                if (group == null) {
-                    if (!inputOrdered) {
-                        context.getMemory()
-                                .addBytes(MemoryAccount.estimateRowBytes(row)
-                                        + MemoryAccount.estimateRowBytes(key)
-                                        + (long) ACCUMULATOR_BYTES * functions.size());
-                    } else if (!groups.isEmpty()
-                            && !consumer.test(groups.pollFirstEntry().getValue().finishRow())) {
-                        return false;
-                    }
-                    group = new Group(row, functions, context);
-                    groups.put(Arrays.asList(key), group);
-                }
-                return group.addRow(row);
-            });
-            while (exhausted && !groups.isEmpty()) {
-                exhausted = consumer.test(groups.pollFirstEntry().getValue().finishRow());
-            }
-            return exhausted;
-        }
-    }
 
     Aggregation(Scope scope, List<Node> groupBy) {
         this.scope = scope;
@@ -196,6 +120,7 @@ final class Aggregation {
                 && indexesByCall.keySet().stream()
                         .allMatch(call -> List.of("MIN", "MAX").contains(call.name())
                                 && call.arguments().getFirst() instanceof Node.ColumnName column
+                                && scope.findPosition(column) >= 0
                                 && !scope.bindColumn(scope.findPosition(column))
                                         .getKind()
                                         .isEnumOrSet());
@@ -207,45 +132,20 @@ final class Aggregation {
                 : List.of();
     }
 
-    RowSource groupRows(RowSource input, boolean inputOrdered) {
-        return groupBy.isEmpty()
-                ? aggregateAllRows(input, scope.getEntries().size(), functions)
-                : new GroupedRows(appendValues(input, volatileKeys), inputOrdered, groupKeys, functions);
-    }
-
-    private static RowSource appendValues(RowSource input, List<Expression> expressions) {
-        return expressions.isEmpty()
-                ? input
-                : (context, consumer) -> input.produceRows(context, row -> {
-                    long mark = context.getStatementMemory().openScope();
-                    try {
-                        @Nullable Object[] extended = Arrays.copyOf(row, row.length + expressions.size());
-                        System.arraycopy(
-                                RowSource.evaluateAll(expressions, row, context),
-                                0,
-                                extended,
-                                row.length,
-                                expressions.size());
-                        return consumer.test(extended);
-                    } finally {
-                        context.getStatementMemory().closeScope(mark);
-                    }
-                });
-    }
-
-    private static RowSource aggregateAllRows(RowSource input, int width, List<AggregateFunction> functions) {
-        return (context, consumer) -> {
-            List<Group> groups = new ArrayList<>(1);
-            input.produceRows(context, row -> {
-                if (groups.isEmpty()) {
-                    groups.add(new Group(row, functions, context));
-                }
-                return groups.getFirst().addRow(row);
-            });
-            return consumer.test(
-                    (groups.isEmpty() ? new Group(new Object[width], functions, context) : groups.getFirst())
-                            .finishRow());
-        };
+    PlanNode groupRows(PlanNode input, boolean inputOrdered) {
+        int width = scope.getEntries().size();
+        List<Expression> extendedRow = Stream.concat(
+                        IntStream.range(0, volatileKeys.isEmpty() ? 0 : width)
+                                .mapToObj(position -> Expression.ofColumn(
+                                        scope.getColumn(position).type(), true, position)),
+                        volatileKeys.stream())
+                .toList();
+        return new Aggregate(
+                extendedRow.isEmpty() ? input : new PlanNode.Project(input, extendedRow),
+                width,
+                inputOrdered,
+                List.copyOf(groupKeys),
+                List.copyOf(functions));
     }
 
     private Expression bindAggregate(Node.Aggregate call, String clause) {
@@ -266,6 +166,6 @@ final class Aggregation {
         }
         int position = scope.getEntries().size() + volatileKeys.size() + index;
         return Expression.ofColumn(functions.get(index).type(), !call.name().equals("COUNT"), position)
-                .withEvaluator(new Evaluator.ColumnValue(position, true));
+                .withEvaluator(new Evaluator.ColumnValue(position, true, Evaluator.ColumnValue.NO_SLOT));
     }
 }

@@ -7,9 +7,11 @@ import io.quorate.language.expression.EvaluationContext;
 import io.quorate.language.runtime.MemoryAccount;
 import io.quorate.store.ReadView;
 import io.quorate.transaction.AutoIncrementSequence;
+import io.quorate.transaction.TableLayout;
 import io.quorate.transaction.TableWrites;
 import io.quorate.transaction.Transaction;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What a plan uses of the session and the transaction in one execution. */
@@ -37,8 +39,14 @@ public interface ExecutionContext extends EvaluationContext {
 
     List<@Nullable Object[]> readSystemTable(String database, String table);
 
-    /** Returns the current rows of the queries that enclose a subquery, outermost first. */
-    List<@Nullable Object[]> getOuterRows();
+    /** Sets the result of {@link #getOuterRow}. */
+    void setOuterRow(int slot, @Nullable Object[] row);
+
+    /** Returns what {@code node} keeps between its runs in this execution. */
+    <T> T getNodeState(PlanNode node, Class<T> type, Supplier<T> factory);
+
+    /** Returns the approximate number of rows of a table. It can read from the disk, and so needs a worker. */
+    long estimateRowCount(TableLayout table);
 
     /** Returns the literal rows that follow those in the syntax tree of an INSERT. */
     List<@Nullable Object[]> getAdditionalRows();

@@ -4,24 +4,20 @@ import io.quorate.base.ErrorCode;
 import io.quorate.base.SqlException;
 import io.quorate.language.syntax.Node;
 import io.quorate.language.syntax.Statement;
+import io.quorate.language.syntax.StatementWalker;
 import io.quorate.schema.Column;
 import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.TableDefinition;
-import io.quorate.transaction.TableLayout;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.function.Predicate;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Refuses the queries whose result depends on which row of a group is chosen, as ONLY_FULL_GROUP_BY does. */
-record GroupingRules(
-        Statement.Select query,
-        SelectList selectList,
-        List<Node> groupBy,
-        @Nullable TableLayout table) {
+record GroupingRules(Statement.Select query, SelectList selectList, List<Node> groupBy, FromClause from) {
     void checkQuery(boolean grouped, List<Statement.OrderItem> orderBy) {
         checkHavingColumns();
         if (!selectList.scope().getPlanning().onlyFullGroupBy()) {
@@ -68,6 +64,15 @@ record GroupingRules(
     private void checkDetermined(List<Node> nodes, List<Node> determined, ErrorCode errorCode, String reason) {
         for (Node node : nodes) {
             findFreeColumn(node, determined).ifPresent(column -> {
+                if (errorCode != ErrorCode.ORDER_BY_NOT_IN_DISTINCT
+                        && from.getRelations().stream()
+                                .anyMatch(relation -> relation instanceof Relation.Computed table
+                                        && table.rows() instanceof PlanNode.DerivedTable)) {
+                    // MySQL also derives dependencies from the query of a derived table.
+                    throw SqlException.unsupported(
+                            "nonaggregated column '%s' beside a derived table; add it to GROUP BY"
+                                    .formatted(column.getQualifiedName()));
+                }
                 throw new SqlException(
                         errorCode,
                         "Query contains nonaggregated column '" + column.getQualifiedName() + "' " + reason
@@ -84,66 +89,100 @@ record GroupingRules(
         }
         return node instanceof Node.ColumnName column && selectList.scope().findPosition(column) >= 0
                 ? Optional.of(column)
-                : node.getChildren().stream()
+                : Stream.concat(node.getChildren().stream(), listCorrelatedColumns(node))
                         .flatMap(child -> findFreeColumn(child, determined).stream())
                         .findFirst();
+    }
+
+    /** Returns the columns of this query that {@code node} reads if it is a subquery. */
+    private Stream<Node> listCorrelatedColumns(Node node) {
+        Scope scope = from.getScope();
+        return scope.getPlanning().subqueries().listReferences(node).stream()
+                .filter(reference -> reference.depth() == scope.getDepth())
+                .map(reference -> scope.nameColumn(reference.position()));
     }
 
     /** Returns the grouping expressions and the columns that they determine through equalities, generated columns and unique keys. */
     private List<Node> listDependentColumns() {
         List<Node> determined = new ArrayList<>(groupBy);
-        Node where = query.selection().where();
+        JoinGroup group = from.getGroup()
+                .addConditions(
+                        JoinGroup.Condition.splitPredicate(query.selection().where(), from.getScope(), "where clause"));
         int previousCount;
         do {
             previousCount = determined.size();
-            for (Node conjunct : where == null ? List.<Node>of() : where.splitOperands("AND")) {
-                if (conjunct instanceof Node.Call equality && equality.name().equals("=")) {
-                    addEqualColumn(equality.arguments(), determined);
-                    addEqualColumn(equality.arguments().reversed(), determined);
+            addEqualColumns(group, determined);
+            for (int index = 0; index < from.getRelations().size(); index++) {
+                if (from.getRelations().get(index) instanceof Relation.UserTable table) {
+                    addTableColumns(table.use().table().getDefinition(), from.getOffset(index), determined);
                 }
             }
-            if (table != null) {
-                addGeneratedColumns(table.getDefinition(), determined);
-            }
         } while (determined.size() > previousCount);
-        if (table != null && determinesRow(table.getDefinition(), determined)) {
-            table.getDefinition()
-                    .declaredColumns()
-                    .forEach(column -> determined.add(new Node.ColumnName(null, null, column.name())));
-        }
         return determined;
     }
 
-    private void addGeneratedColumns(TableDefinition definition, List<Node> determined) {
-        Predicate<Column> isDetermined =
-                column -> findFreeColumn(new Node.ColumnName(null, null, column.name()), determined)
-                        .isEmpty();
-        for (Column column : definition.columns()) {
-            if (column.findExpression()
-                            .filter(expression -> expression.columnIds().stream()
-                                    .allMatch(id -> isDetermined.test(
-                                            definition.findColumnById(id).orElseThrow())))
-                            .isPresent()
-                    && !isDetermined.test(column)) {
-                determined.add(new Node.ColumnName(null, null, column.name()));
+    /** The ON clause of an outer join determines only optional columns, and only if its other columns are determined. */
+    private void addEqualColumns(JoinGroup group, List<Node> determined) {
+        long tables = group.getTables();
+        for (JoinGroup.Condition condition : group.conditions()) {
+            if (condition.node() instanceof Node.Call equality
+                    && equality.name().equals("=")) {
+                addEqualColumn(equality.arguments(), condition.scope(), tables, determined);
+                addEqualColumn(equality.arguments().reversed(), condition.scope(), tables, determined);
+            }
+        }
+        for (JoinGroup.Member member : group.members()) {
+            JoinGroup optional = member.optional();
+            if (optional != null
+                    && optional.conditions().stream()
+                            .flatMapToInt(condition -> listPositions(condition.node(), condition.scope()))
+                            .allMatch(position ->
+                                    isInTables(position, member.tables()) || isDetermined(position, determined))) {
+                addEqualColumns(optional, determined);
             }
         }
     }
 
-    private void addEqualColumn(List<Node> sides, List<Node> determined) {
-        if (sides.getFirst() instanceof Node.ColumnName column
-                && findFreeColumn(column, determined).isPresent()
-                && findFreeColumn(sides.getLast(), determined).isEmpty()) {
-            determined.add(column);
+    private void addEqualColumn(List<Node> sides, Scope scope, long tables, List<Node> determined) {
+        int position = scope.findPosition(sides.getFirst());
+        Node value = sides.getLast();
+        if (position >= 0
+                && isInTables(position, tables)
+                && !isDetermined(position, determined)
+                && !(value.containsNode(Node::isSubquery) && StatementWalker.namesTable(value))
+                && (scope.equals(from.getScope())
+                        ? findFreeColumn(value, determined).isEmpty()
+                        : listPositions(value, scope).allMatch(other -> isDetermined(other, determined)))) {
+            determined.add(from.getScope().nameColumn(position));
         }
     }
 
-    private boolean determinesRow(TableDefinition definition, List<Node> determined) {
-        return definition.declaredIndexes().stream()
+    private static IntStream listPositions(Node expression, Scope scope) {
+        return expression.listNodes().stream().mapToInt(scope::findPosition).filter(position -> position >= 0);
+    }
+
+    private boolean isInTables(int position, long tables) {
+        return (tables & 1L << from.findTableIndex(position)) != 0;
+    }
+
+    private boolean isDetermined(int position, List<Node> determined) {
+        return determined.stream().anyMatch(node -> from.getScope().findPosition(node) == position);
+    }
+
+    /** Adds the generated columns of determined ones, and all columns if a unique key is determined. */
+    private void addTableColumns(TableDefinition table, int offset, List<Node> determined) {
+        IntPredicate isDetermined = id -> isDetermined(offset + table.findColumnPositionById(id), determined);
+        boolean determinesRow = table.declaredIndexes().stream()
                 .filter(IndexDefinition::unique)
-                .anyMatch(index -> definition.getIndexColumns(index).stream()
-                        .allMatch(column -> !column.nullable()
-                                && findFreeColumn(new Node.ColumnName(null, null, column.name()), determined)
-                                        .isEmpty()));
+                .anyMatch(index -> table.getIndexColumns(index).stream()
+                        .allMatch(column -> !column.nullable() && isDetermined.test(column.id())));
+        for (Column column : table.declaredColumns()) {
+            boolean isComputable = column.findExpression()
+                    .filter(expression -> expression.columnIds().stream().allMatch(isDetermined::test))
+                    .isPresent();
+            if ((determinesRow || isComputable) && !isDetermined.test(column.id())) {
+                determined.add(from.getScope().nameColumn(offset + table.findColumnPositionById(column.id())));
+            }
+        }
     }
 }

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A LIMIT clause, whose operands are literals or parameters. */
 public record Limit(@Nullable Node count, @Nullable Node offset) {
+    static final Limit NONE = new Limit(null, null);
+
     private static final long UNLIMITED = Long.MAX_VALUE / 2;
 
     public static Limit of(Statement.Selection selection) {
@@ -28,17 +30,18 @@ public record Limit(@Nullable Node count, @Nullable Node offset) {
     }
 
     /** {@code isOutermost} says whether the rows that the offset skips count toward FOUND_ROWS(). */
-    RowSource applyTo(RowSource source, boolean isOutermost) {
-        return count == null
-                ? source
-                : (context, consumer) -> {
-                    Window window = new Window(evaluateOperand(offset, 0, context), getEnd(context), consumer);
-                    boolean completed = window.end == 0 || source.produceRows(context, window) || !window.stopped;
-                    if (isOutermost) {
-                        context.getSessionAccess().setSkippedRowCount(Math.min(window.start, window.rowCount));
-                    }
-                    return completed;
-                };
+    PlanNode applyTo(PlanNode input, boolean isOutermost) {
+        return count == null ? input : new PlanNode.Slice(input, this, isOutermost);
+    }
+
+    boolean produceRows(
+            PlanNode input, boolean isOutermost, ExecutionContext context, Predicate<@Nullable Object[]> consumer) {
+        Window window = new Window(evaluateOperand(offset, 0, context), getEnd(context), consumer);
+        boolean completed = window.end == 0 || input.produceRows(context, window) || !window.stopped;
+        if (isOutermost) {
+            context.getSessionAccess().setSkippedRowCount(Math.min(window.start, window.rowCount));
+        }
+        return completed;
     }
 
     private static final class Window implements Predicate<@Nullable Object[]> {

@@ -1,5 +1,6 @@
 package io.quorate.sql.plan;
 
+import io.quorate.language.expression.Expression;
 import io.quorate.language.runtime.MemoryAccount;
 import io.quorate.language.syntax.Statement;
 import io.quorate.sql.access.AccessPath;
@@ -21,22 +22,35 @@ import org.jspecify.annotations.Nullable;
  * <p>At READ COMMITTED, nothing protects the keys that a scan has passed, so the previous holder of a row that it then
  * locks may have written there. The scan is repeated, under the locks that it has, if that can have happened.
  *
+ * @param residual the conjuncts with subqueries, which a scan must not evaluate while it can release their locks
  * @param ordering the order in which {@code limit} applies, or null for that of {@code path}
  * @param update whether the statement is an UPDATE
  */
 public record LockingRead(
-        AccessPath path, Statement.Locking mode, @Nullable Ordering ordering, Limit limit, boolean update) {
+        AccessPath path,
+        @Nullable Expression residual,
+        Statement.Locking mode,
+        @Nullable Ordering ordering,
+        Limit limit,
+        boolean update) {
     /** Ends a statement that finds newly inserted rows to wait for in every scan. */
     private static final int MAX_SCAN_COUNT = 8;
 
     /** Passes the values of the selected rows to {@code consumer} until it returns false. */
     boolean produceRows(TableWrites writes, ExecutionContext context, Predicate<@Nullable Object[]> consumer) {
-        if (context.getTransaction().isRepeatableRead()) {
-            // Range locks protect the rows, so a query needs no memory for each of them.
-            return new LockingScan(path, writes, mode, context)
-                    .visitRows(false, false, row -> consumer.test(row.getValues()));
-        }
-        return lockRows(writes, context).stream().map(LockedRow::getValues).allMatch(consumer);
+        return context.getTransaction().isRepeatableRead()
+                ? streamRows(writes, context, consumer)
+                : lockRows(writes, context).stream().map(LockedRow::getValues).allMatch(consumer);
+    }
+
+    /** Like {@link #produceRows} without a repeated scan, and locks no row beyond the last that {@code consumer} takes. */
+    boolean streamRows(TableWrites writes, ExecutionContext context, Predicate<@Nullable Object[]> consumer) {
+        // Range locks protect the rows at REPEATABLE READ, so a query needs no memory for each of them.
+        return new LockingScan(path, writes, mode, context)
+                .visitRows(
+                        !context.getTransaction().isRepeatableRead(),
+                        false,
+                        row -> !matchesResidual(row, context) || consumer.test(row.getValues()));
     }
 
     /** Returns the selected rows in order, each with its row lock. */
@@ -53,8 +67,8 @@ public record LockingRead(
         for (int scanCount = 1; ; scanCount++) {
             int conflictCount = transaction.getLocks().getConflictCount();
             List<LockedRow> rows = ordering == null
-                    ? lockFirstRows(scan, maxRowCount, context)
-                    : lockSortedRows(scan, ordering.createSorter(context, maxRowCount), writes.getLocker());
+                    ? lockFirstRows(scan, maxRowCount, writes.getLocker(), context)
+                    : lockSortedRows(scan, ordering.createSorter(context, maxRowCount), writes.getLocker(), context);
             boolean mayBeOutdated = scan.hasMissedWrite()
                     && mode.lockWait() != Statement.LockWait.SKIP_LOCKED
                     && scanCount < MAX_SCAN_COUNT
@@ -70,25 +84,36 @@ public record LockingRead(
         }
     }
 
-    private List<LockedRow> lockFirstRows(LockingScan scan, long maxRowCount, ExecutionContext context) {
+    /** Locks a row only once it has passed {@link #residual}, and returns null if it has changed until then. */
+    private @Nullable List<LockedRow> lockFirstRows(
+            LockingScan scan, long maxRowCount, RowLocker locker, ExecutionContext context) {
         // InnoDB has semi-consistent reads under the same conditions.
         boolean semiConsistent =
                 update && !context.getTransaction().isRepeatableRead() && path.getIndexNumber() == TableLayout.PRIMARY;
         List<LockedRow> rows = new ArrayList<>();
-        scan.visitRows(true, semiConsistent, row -> {
+        boolean isExhausted = scan.visitRows(residual == null, semiConsistent, row -> {
+            if (!matchesResidual(row, context)) {
+                return true;
+            }
+            LockedRow locked = residual == null ? row : lockUnchangedRow(row, locker);
+            if (locked == null) {
+                return false;
+            }
             context.getMemory().addBytes(MemoryAccount.estimateRowBytes(row.getValues()));
-            rows.add(row);
+            rows.add(locked);
             return rows.size() < maxRowCount;
         });
-        return rows;
+        return isExhausted || rows.size() == maxRowCount ? rows : null;
     }
 
     /** Under a LIMIT, locks only the rows that the sort retains, and returns null if one of those has changed. */
     private @Nullable List<LockedRow> lockSortedRows(
-            LockingScan scan, Ordering.Sorter<LockedRow> sorter, RowLocker locker) {
-        boolean locksEveryRow = limit.count() == null;
+            LockingScan scan, Ordering.Sorter<LockedRow> sorter, RowLocker locker, ExecutionContext context) {
+        boolean locksEveryRow = limit.count() == null && residual == null;
         scan.visitRows(locksEveryRow, false, row -> {
-            sorter.addItem(row.getValues(), row);
+            if (matchesResidual(row, context)) {
+                sorter.addItem(row.getValues(), row);
+            }
             return true;
         });
         List<LockedRow> sorted = sorter.listItems();
@@ -97,12 +122,21 @@ public record LockingRead(
         }
         List<LockedRow> unchanged = new ArrayList<>();
         for (LockedRow row : sorted) {
-            LockedRow locked = locker.lockRow(
-                    path.getTable().getKeyCodec(TableLayout.PRIMARY).encodeKey(row.getValues()), mode);
-            if (locked != null && Arrays.equals(locked.getImage(), row.getImage())) {
+            LockedRow locked = lockUnchangedRow(row, locker);
+            if (locked != null) {
                 unchanged.add(locked);
             }
         }
         return unchanged.size() == sorted.size() ? unchanged : null;
+    }
+
+    private @Nullable LockedRow lockUnchangedRow(LockedRow row, RowLocker locker) {
+        LockedRow locked =
+                locker.lockRow(path.getTable().getKeyCodec(TableLayout.PRIMARY).encodeKey(row.getValues()), mode);
+        return locked != null && Arrays.equals(locked.getImage(), row.getImage()) ? locked : null;
+    }
+
+    private boolean matchesResidual(LockedRow row, ExecutionContext context) {
+        return residual == null || residual.isTrue(row.getValues(), context);
     }
 }

@@ -1,13 +1,10 @@
 package io.quorate.sql.plan;
 
-import io.quorate.sql.access.AccessPath;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable, executable form of a statement, which sessions share. */
 public interface Plan {
-    /** How a plan reads its user table, for EXPLAIN. */
-    record Access(String tableAlias, AccessPath path, boolean filters, boolean usesHashTable, boolean sorts) {}
-
+    /** Returns the tree that produces the rows of a query, or those that a write selects; null if there is none. */
     @Nullable
-    Access getAccess();
+    PlanNode getTree();
 }

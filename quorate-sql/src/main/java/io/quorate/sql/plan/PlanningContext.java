@@ -23,10 +23,17 @@ public record PlanningContext(
         boolean onlyFullGroupBy,
         Binding binding,
         Set<String> assignedVariables,
-        TableUses tables) {
+        TableUses tables,
+        Subqueries subqueries,
+        ColumnReferences references) {
     /** Resolves a table whose rows the plan accesses. An execution reaches rows only through the result. */
     public TableUse useTable(TableSource.Named table) {
         return tables.addUse(table, () -> resolveUserTable(table));
+    }
+
+    /** Returns the approximate size of a table, and makes the plan valid only while that stays similar. */
+    long estimateRowCount(TableUse use) {
+        return tables.estimateRowCount(use, binding);
     }
 
     public String resolveDatabase(TableSource.Named table) {

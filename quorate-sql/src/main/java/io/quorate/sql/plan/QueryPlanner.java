@@ -13,12 +13,8 @@ import io.quorate.schema.ColumnType;
 import io.quorate.sql.access.AccessPath;
 import io.quorate.sql.access.AccessPlanner;
 import io.quorate.sql.access.AccessRequest;
-import io.quorate.sql.access.ConstantCondition;
-import io.quorate.sql.access.IndexScan;
 import io.quorate.sql.api.ResultColumn;
-import io.quorate.transaction.TableLayout;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -28,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** Plans a SELECT as a pipeline: scan, group, HAVING, projection, DISTINCT, sort and LIMIT. As in MySQL, the projection comes last where that is possible. */
 public final class QueryPlanner {
     private final Statement.Select query;
+    private final FromClause from;
     private final Scope scope;
     private final boolean isOutermost;
     private final SelectList selectList;
@@ -52,14 +49,12 @@ public final class QueryPlanner {
     private final boolean[] projectedColumns;
 
     private QueryPlanner(
-            Statement.Select query,
-            Scope scope,
-            @Nullable TableLayout table,
-            boolean isOutermost,
-            UnaryOperator<Expression> outputConversion) {
+            Statement.Select query, FromClause from, boolean isOutermost, UnaryOperator<Expression> outputConversion) {
         this.query = query;
         this.isOutermost = isOutermost;
-        this.scope = scope;
+        this.from = from;
+        scope = from.getScope();
+        scope.setSelectItems(query.items());
         selectList = SelectList.expandItems(query.items(), scope);
         List<Node> groupBy = query.groupBy().stream()
                 .map(key -> selectList.resolveKey(key, false, "group statement"))
@@ -86,28 +81,17 @@ public final class QueryPlanner {
         ordering = new Ordering(
                 orderBy.stream().map(item -> bindSortColumn(item.expression())).toList(), orderBy);
         projectedColumns = scope.getUsedColumns().clone();
-        new GroupingRules(query, selectList, groupBy, table).checkQuery(aggregation.isGrouped(), orderBy);
+        new GroupingRules(query, selectList, groupBy, from).checkQuery(aggregation.isGrouped(), orderBy);
     }
 
     public static QueryPlan planQuery(Statement.Select query, PlanningContext planning) {
-        return UnsignedResultGuard.guardResults(query, planQuery(query, planning, false), planning);
-    }
-
-    private static QueryPlan planQuery(Statement.Select query, PlanningContext planning, boolean isInsertSource) {
-        UnaryOperator<Expression> outputConversion = isInsertSource ? ClientText::guardOperand : Conversions::toOutput;
-        if (!(query.from() instanceof TableSource.Named source)
-                || planning.metadata().isSystemDatabase(planning.resolveDatabase(source))) {
-            return planRelationQuery(query, planning, null, true, outputConversion);
-        }
-        TableUse use = planning.useTable(source);
-        TableLayout table = use.table();
-        return new QueryPlanner(query, Scope.ofTable(planning, table, source.alias()), table, true, outputConversion)
-                .planTableQuery(use);
+        return UnsignedResultGuard.guardResults(
+                query, planQuery(query, planning, null, true, Conversions::toOutput), planning);
     }
 
     /** Plans the query of an INSERT, whose decimals keep all their digits until they are stored. */
     public static QueryPlan planInsertSource(Statement.Select query, PlanningContext planning) {
-        return planQuery(query, planning, true);
+        return planQuery(query, planning, null, true, ClientText::guardOperand);
     }
 
     /** Returns the columns of an INSERT's {@code query} that MySQL exposes to ON DUPLICATE KEY UPDATE. */
@@ -119,20 +103,17 @@ public final class QueryPlanner {
                         && union.alias().isEmpty())) {
             return List.of();
         }
-        return query.from() instanceof TableSource.Named source
-                        && !planning.metadata().isSystemDatabase(planning.resolveDatabase(source))
-                ? Scope.listEntries(planning.resolveUserTable(source).getDefinition(), source.alias())
-                : Relation.planSource(query.from(), planning, null).entries();
+        return new FromClause(query.from(), planning, null).getScope().getEntries();
     }
 
-    /** Plans a query that must not read a user table. */
+    /** Plans a derived table, a branch of a union, or an EXISTS or IN subquery. */
     static QueryPlan planNestedQuery(Statement.Select query, PlanningContext planning, @Nullable Scope outerScope) {
-        return planRelationQuery(query, planning, outerScope, false, Conversions::toOutput);
+        return planQuery(query, planning, outerScope, false, Conversions::toOutput);
     }
 
     /** Plans a scalar subquery. MySQL replaces one without a table by its item, so a decimal keeps its own digits. */
     static QueryPlan planScalarQuery(Statement.Select query, Scope outerScope) {
-        return planRelationQuery(
+        return planQuery(
                 query,
                 outerScope.getPlanning(),
                 outerScope,
@@ -142,21 +123,22 @@ public final class QueryPlanner {
                         : ClientText.guardOperand(item));
     }
 
-    private static QueryPlan planRelationQuery(
+    private static QueryPlan planQuery(
             Statement.Select query,
             PlanningContext planning,
             @Nullable Scope outerScope,
             boolean isOutermost,
             UnaryOperator<Expression> outputConversion) {
-        Relation relation = Relation.planSource(query.from(), planning, outerScope);
-        Scope scope = new Scope(planning, relation.entries(), outerScope);
-        QueryPlanner planner = new QueryPlanner(query, scope, null, isOutermost, outputConversion);
-        return planner.assemblePlan(
-                relation.rows()
-                        .filterRows(scope.createBinder("where clause")
-                                .bindCondition(query.selection().where())),
-                false,
-                null);
+        int mark = planning.references().getMark();
+        return planning.tables()
+                .planQuery(
+                        FromClause.countTables(query.from()),
+                        () -> new QueryPlanner(
+                                        query,
+                                        new FromClause(query.from(), planning, outerScope),
+                                        isOutermost,
+                                        outputConversion)
+                                .planInput(mark));
     }
 
     private void addProjection(Node node, String clause, UnaryOperator<Expression> conversion) {
@@ -178,110 +160,116 @@ public final class QueryPlanner {
         return Expression.ofColumn(projection.get(position).type(), true, position);
     }
 
-    private QueryPlan planTableQuery(TableUse use) {
-        TableLayout table = use.table();
-        TableSource.Named source = use.reference().source();
-        boolean grouped = aggregation.isGrouped();
-        List<Statement.OrderItem> order = grouped ? aggregation.listGroupOrder() : orderBy;
-        boolean[] columns = use.getMode() == TableReference.Mode.SNAPSHOT ? scope.getUsedColumns() : null;
-        AccessPath path = planAccess(
-                table,
-                new AccessRequest(
-                        query.selection().where(), order, limit.count() != null && !grouped, columns, source.hints()));
-        List<AccessPath> extremumPaths = planExtremumLookups(table, source, columns);
-        RowSource rows;
-        if (!extremumPaths.isEmpty()) {
-            path = extremumPaths.getFirst();
-            Limit firstRow = new Limit(Node.Literal.of(1L), null);
-            rows = RowSource.concatenate(extremumPaths.stream()
-                    .map(extremumPath -> firstRow.applyTo(createRead(use, extremumPath, firstRow), false))
-                    .toList());
-        } else {
-            boolean limitsTableRows = !grouped && !query.distinct() && having == null;
-            rows = createRead(use, path, limitsTableRows ? limit : new Limit(null, null));
-        }
-        return assemblePlan(
-                skipIfHavingIsFalse(rows),
-                path.isOrdered(),
-                new Plan.Access(
-                        source.alias(),
-                        path,
-                        query.selection().where() != null,
-                        query.distinct() || (grouped && !path.isOrdered()),
-                        needsSort(path.isOrdered())));
-    }
-
-    private RowSource skipIfHavingIsFalse(RowSource rows) {
-        Expression condition = having;
-        if (condition == null
-                || !condition.constant()
-                || scope.getPlanning().binding().getVolatileCount() > 0) {
-            return rows;
-        }
-        return (context, consumer) ->
-                ConstantCondition.evaluateOperand(condition, context) == ConstantCondition.Result.FALSE
-                        || rows.produceRows(context, consumer);
-    }
-
-    /** Returns a path whose first row has the value of each MIN and MAX, if the query computes nothing else. */
-    private List<AccessPath> planExtremumLookups(
-            TableLayout table, TableSource.Named source, boolean @Nullable [] columns) {
+    /** {@code referenceMark} precedes the first column that the query has bound. */
+    private QueryPlan planInput(int referenceMark) {
+        List<Relation> relations = from.getRelations();
         Node where = query.selection().where();
-        List<AccessPath> paths = aggregation.listExtremumOrders().stream()
-                .map(order -> {
-                    Node notNull = Node.Call.of("NOT", Node.Call.of("ISNULL", order.expression()));
-                    return planAccess(
-                            table,
-                            new AccessRequest(
-                                    where == null ? notNull : Node.Call.of("AND", where, notNull),
-                                    List.of(order),
-                                    true,
-                                    columns,
-                                    source.hints()));
+        boolean grouped = aggregation.isGrouped();
+        // A column of an enclosing query orders nothing, whichever column of a table has its name.
+        List<Statement.OrderItem> order = (grouped ? aggregation.listGroupOrder() : orderBy)
+                .stream()
+                        .filter(item -> !(item.expression() instanceof Node.ColumnName)
+                                || scope.findPosition(item.expression()) >= 0)
+                        .toList();
+        boolean limited = limit.count() != null && !grouped;
+        if (relations.size() == 1 && relations.getFirst() instanceof Relation.UserTable table) {
+            TableQuery read = planTable(table.use(), order, limited);
+            if (read.path().isCorrelated() || !isRepeated(referenceMark)) {
+                return assemblePlan(read.rows(), read.path().isOrdered());
+            }
+            JoinPlanner lookup = new JoinPlanner(from, where, order, limited);
+            return lookup.hasOuterEquality() && !read.path().hasAtMostOneRow()
+                    ? assemblePlan(lookup.planJoin(true), lookup.isOrdered())
+                    : assemblePlan(read.rows(), read.path().isOrdered());
+        }
+        if (relations.isEmpty() || (relations.size() == 1 && scope.getDepth() == 0)) {
+            PlanNode rows =
+                    relations.isEmpty() ? new PlanNode.SingleRow(0) : ((Relation.Computed) relations.getFirst()).rows();
+            return assemblePlan(
+                    where == null
+                            ? rows
+                            : new PlanNode.Filter(
+                                    rows, scope.createBinder("where clause").bindCondition(where)),
+                    false);
+        }
+        JoinPlanner join = new JoinPlanner(from, where, order, limited);
+        return assemblePlan(join.planJoin(isRepeated(referenceMark)), join.isOrdered());
+    }
+
+    /** Returns whether this is a subquery that can run for each row of an enclosing query. */
+    private boolean isRepeated(int referenceMark) {
+        PlanningContext planning = scope.getPlanning();
+        return scope.getDepth() > 0
+                && (planning.binding().getVolatileCount() > 0
+                        || planning.references().listReferences(referenceMark).stream()
+                                .anyMatch(reference -> reference.depth() < scope.getDepth()));
+    }
+
+    /** The rows of the only table of a query, and the path of its first scan. */
+    private record TableQuery(PlanNode rows, AccessPath path) {}
+
+    private TableQuery planTable(TableUse use, List<Statement.OrderItem> order, boolean limited) {
+        boolean[] columns = use.getMode() == TableReference.Mode.SNAPSHOT ? scope.getUsedColumns() : null;
+        Node where = query.selection().where();
+        boolean limitsTableRows = !aggregation.isGrouped() && !query.distinct() && having == null;
+        TableScan scan = planScan(
+                use,
+                ScanScope.createRequest(where, order, limited, columns, use),
+                limitsTableRows ? limit : Limit.NONE);
+        // The first row of each of these scans has the value of one MIN or MAX, if the query computes nothing else.
+        Limit firstRow = new Limit(Node.Literal.of(1L), null);
+        List<TableScan> extremumScans = aggregation.listExtremumOrders().stream()
+                .map(item -> {
+                    Node notNull = Node.Call.of("NOT", Node.Call.of("ISNULL", item.expression()));
+                    Node predicate = where == null ? notNull : Node.Call.of("AND", where, notNull);
+                    return planScan(
+                            use, ScanScope.createRequest(predicate, List.of(item), true, columns, use), firstRow);
                 })
                 .toList();
-        return paths.stream().allMatch(AccessPath::isOrdered) ? paths : List.of();
-    }
-
-    private AccessPath planAccess(TableLayout table, AccessRequest request) {
-        return AccessPlanner.planAccess(table, scope.createBinder("where clause"), request);
-    }
-
-    /** Returns the rows of {@code path}, of which the query uses those within {@code rowLimit}. */
-    private RowSource createRead(TableUse use, AccessPath path, Limit rowLimit) {
-        RowSource snapshotRead = createScan(use, path, rowLimit);
-        if (use.getMode() == TableReference.Mode.SNAPSHOT) {
-            return snapshotRead;
+        if (extremumScans.isEmpty()
+                || !extremumScans.stream()
+                        .allMatch(lookup -> lookup.read().path().isOrdered())) {
+            return new TableQuery(skipIfHavingIsFalse(scan), scan.read().path());
         }
-        LockingRead lockingRead = new LockingRead(
+        return new TableQuery(
+                skipIfHavingIsFalse(PlanNode.Append.of(extremumScans.stream()
+                        .map(lookup -> firstRow.applyTo(lookup, false))
+                        .toList())),
+                extremumScans.getFirst().read().path());
+    }
+
+    /** The query uses the rows within {@code rowLimit}. */
+    private TableScan planScan(TableUse use, AccessRequest request, Limit rowLimit) {
+        ScanScope bindings = ScanScope.of(scope, use);
+        Expression residual = bindings.bindResidual(request);
+        AccessPath path = AccessPlanner.planAccess(use.table(), bindings, request);
+        boolean locksSortedRows =
+                use.getMode() != TableReference.Mode.SNAPSHOT && !path.isOrdered() && rowLimit.count() != null;
+        LockingRead read = new LockingRead(
                 path,
+                residual,
                 use.getLocking(),
-                path.isOrdered() || rowLimit.count() == null ? null : new Ordering(sortExpressions, orderBy),
+                locksSortedRows && !aggregation.isGrouped() ? new Ordering(sortExpressions, orderBy) : null,
                 rowLimit,
                 false);
-        return (context, consumer) -> context.locksRows(use)
-                ? lockingRead.produceRows(context.getWrites(use), context, consumer)
-                : snapshotRead.produceRows(context, consumer);
+        return new TableScan(use, read, query.selection().where() != null, isOutermost);
     }
 
-    private static RowSource createScan(TableUse use, AccessPath path, Limit rowLimit) {
-        return (context, consumer) -> IndexScan.scanRows(
-                path,
-                () -> context.awaitSnapshot(use),
-                () -> context.findWrites(use),
-                context::getTransaction,
-                rowLimit.getEnd(context),
-                context,
-                (values, _) -> consumer.test(values));
+    private PlanNode skipIfHavingIsFalse(PlanNode rows) {
+        return having == null
+                        || !having.constant()
+                        || scope.getPlanning().binding().getVolatileCount() > 0
+                ? rows
+                : new PlanNode.ConstantFilter(rows, having);
     }
 
     private boolean needsSort(boolean inputOrdered) {
         return !orderBy.isEmpty() && (!inputOrdered || aggregation.isGrouped());
     }
 
-    private QueryPlan assemblePlan(RowSource input, boolean inputOrdered, Plan.@Nullable Access access) {
-        RowSource rows = aggregation.isGrouped() ? aggregation.groupRows(input, inputOrdered) : input;
-        rows = having == null ? rows : rows.filterRows(having);
+    private QueryPlan assemblePlan(PlanNode input, boolean inputOrdered) {
+        PlanNode rows = aggregation.isGrouped() ? aggregation.groupRows(input, inputOrdered) : input;
+        rows = having == null ? rows : new PlanNode.Filter(rows, having);
         List<Expression> expressions = new ArrayList<>(needsSort(inputOrdered) ? projection : outputs);
         IntStream.range(0, outputs.size())
                 .filter(index -> isMaterialized(selectList.items().get(index).expression(), inputOrdered))
@@ -289,29 +277,32 @@ public final class QueryPlanner {
         boolean sorts = needsSort(inputOrdered);
         if (!query.distinct() && (!sorts || sortsInputRows())) {
             if (sorts) {
-                rows = sortRows(
-                        retainColumns(rows, projectedColumns),
+                rows = new PlanNode.Sort(
+                        retainProjectedColumns(rows),
                         new Ordering(sortExpressions, orderBy),
                         limit,
                         projectedColumns.length);
             }
             rows = applyLimit(rows);
-            rows = selectsWholeRow() ? rows : rows.projectRows(List.copyOf(expressions.subList(0, outputs.size())));
+            rows = selectsWholeRow()
+                    ? rows
+                    : new PlanNode.Project(rows, List.copyOf(expressions.subList(0, outputs.size())));
         } else {
-            rows = expressions.size() == outputs.size() && selectsWholeRow() ? rows : rows.projectRows(expressions);
+            rows = expressions.size() == outputs.size() && selectsWholeRow()
+                    ? rows
+                    : new PlanNode.Project(rows, expressions);
             rows = query.distinct()
-                    ? rows.removeDuplicates(
-                            outputs.stream().map(Expression::type).toList())
+                    ? PlanNode.Distinct.of(
+                            rows, outputs.stream().map(Expression::type).toList())
                     : rows;
-            rows = applyLimit(sorts ? sortRows(rows, ordering, limit, outputs.size()) : rows);
+            rows = applyLimit(sorts ? new PlanNode.Sort(rows, ordering, limit, outputs.size()) : rows);
         }
         return new QueryPlan(
                 IntStream.range(0, outputs.size())
                         .mapToObj(this::describeOutput)
                         .toList(),
                 rows,
-                outputs,
-                access);
+                outputs);
     }
 
     /**
@@ -324,16 +315,20 @@ public final class QueryPlanner {
                 && (limit.count() != null || !volatilePositions.isEmpty());
     }
 
-    private RowSource applyLimit(RowSource rows) {
+    private PlanNode applyLimit(PlanNode rows) {
         return limit.applyTo(rows, isOutermost);
     }
 
-    private static RowSource retainColumns(RowSource input, boolean[] columns) {
-        return (context, consumer) -> input.produceRows(context, row -> {
-            @Nullable Object[] retained = new @Nullable Object[columns.length];
-            Arrays.setAll(retained, position -> columns[position] ? row[position] : null);
-            return consumer.test(retained);
-        });
+    /** Replaces the values that only the conditions read with NULL, so that a sort does not keep them. */
+    private PlanNode retainProjectedColumns(PlanNode input) {
+        Expression absent = Expression.deriveFrom(List.of(), ColumnType.NULL, new Evaluator.Literal(null));
+        return new PlanNode.Project(
+                input,
+                IntStream.range(0, projectedColumns.length)
+                        .mapToObj(position -> projectedColumns[position]
+                                ? Expression.ofColumn(scope.getColumn(position).type(), true, position)
+                                : absent)
+                        .toList());
     }
 
     /** Returns whether MySQL passes an output through a temporary table, whose columns have a fixed scale. */
@@ -353,17 +348,6 @@ public final class QueryPlanner {
                         .equals(IntStream.range(0, scope.getEntries().size())
                                 .boxed()
                                 .toList());
-    }
-
-    private static RowSource sortRows(RowSource input, Ordering ordering, Limit limit, int outputCount) {
-        return (context, consumer) -> {
-            Ordering.Sorter<@Nullable Object[]> sorter = ordering.createSorter(context, limit.getEnd(context));
-            input.produceRows(context, row -> {
-                sorter.addItem(row, row.length == outputCount ? row : Arrays.copyOf(row, outputCount));
-                return true;
-            });
-            return sorter.listItems().stream().allMatch(consumer);
-        };
     }
 
     private ResultColumn describeOutput(int index) {

@@ -2,9 +2,11 @@ package io.quorate.sql.plan;
 
 import io.quorate.base.ErrorCode;
 import io.quorate.base.SqlException;
+import io.quorate.language.expression.Evaluator;
 import io.quorate.language.expression.Expression;
 import io.quorate.language.function.ExpressionBinder;
 import io.quorate.language.syntax.Node;
+import io.quorate.language.syntax.Statement;
 import io.quorate.schema.Column;
 import io.quorate.schema.DatabaseDefinition;
 import io.quorate.schema.IndexDefinition;
@@ -12,6 +14,8 @@ import io.quorate.schema.RowIdColumn;
 import io.quorate.schema.TableDefinition;
 import io.quorate.sql.api.ResultColumn;
 import io.quorate.transaction.TableLayout;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -44,15 +48,52 @@ public final class Scope {
     private final PlanningContext planning;
     private final List<Entry> entries;
     private final @Nullable Scope parent;
+    private final int depth;
+
+    /** Holds the current row while a subquery of this scope runs. */
+    private final int slot;
+
     private final boolean[] usedColumns;
-    private int correlatedReferenceCount;
+
+    /** The positions that names can refer to, in the order of {@code *}. */
+    private final List<Integer> visiblePositions;
+
+    private List<Statement.SelectItem> selectItems = List.of();
     private int subqueryAggregateCount;
 
     public Scope(PlanningContext planning, List<Entry> entries, @Nullable Scope parent) {
+        this(
+                planning,
+                entries,
+                parent,
+                new boolean[entries.size()],
+                IntStream.range(0, entries.size()).boxed().toList());
+    }
+
+    private Scope(
+            PlanningContext planning,
+            List<Entry> entries,
+            @Nullable Scope parent,
+            boolean[] usedColumns,
+            List<Integer> visiblePositions) {
         this.planning = planning;
         this.entries = entries;
         this.parent = parent;
-        this.usedColumns = new boolean[entries.size()];
+        this.usedColumns = usedColumns;
+        this.visiblePositions = visiblePositions;
+        depth = parent == null ? 0 : parent.depth + 1;
+        slot = planning.references().allocateSlot();
+    }
+
+    /** Returns the scope of a join within this one: only {@code positions}, of which USING has merged {@code merged}. */
+    Scope restrictTo(List<Integer> positions, BitSet merged) {
+        planning.binding().recordComparisons(entries.size());
+        List<Entry> restricted = merged.isEmpty() ? entries : new ArrayList<>(entries);
+        merged.stream().forEach(position -> {
+            Entry entry = entries.get(position);
+            restricted.set(position, new Entry(entry.database(), entry.tableAlias(), entry.column(), true));
+        });
+        return new Scope(planning, restricted, parent, usedColumns, positions);
     }
 
     public static Scope ofTable(PlanningContext planning, TableLayout table, String alias) {
@@ -110,7 +151,7 @@ public final class Scope {
             case Node.Aggregate _ ->
                 throw new SqlException(ErrorCode.INVALID_GROUP_FUNCTION_USE, "Invalid use of group function");
             case Node.Call call -> throw SqlException.unsupported("function " + call.name() + " outside an assignment");
-            default -> Subqueries.bindSubquery(node, this, binder);
+            default -> planning.subqueries().bindSubquery(node, this, binder, Evaluator.ColumnValue.NO_SLOT);
         };
     }
 
@@ -129,6 +170,7 @@ public final class Scope {
 
     public Expression bindColumn(int position) {
         usedColumns[position] = true;
+        planning.references().addReference(new ColumnReferences.Reference(depth, position));
         ResultColumn column = entries.get(position).column();
         return Expression.ofColumn(column.type(), column.nullable(), position);
     }
@@ -147,7 +189,7 @@ public final class Scope {
     public int findPosition(Node node) {
         planning.binding().recordComparisons(entries.size());
         int found = -1;
-        for (int position = 0; position < entries.size(); position++) {
+        for (int position : visiblePositions) {
             if (node instanceof Node.ColumnName name && entries.get(position).matchesName(name)) {
                 if (found >= 0) {
                     throw new SqlException(
@@ -193,9 +235,33 @@ public final class Scope {
         return usedColumns;
     }
 
-    /** Returns the number of references from subqueries to this scope or an enclosing one. */
-    int getCorrelatedReferenceCount() {
-        return correlatedReferenceCount;
+    /** Returns the number of queries that enclose this one. */
+    int getDepth() {
+        return depth;
+    }
+
+    int getSlot() {
+        return slot;
+    }
+
+    List<Integer> getVisiblePositions() {
+        return visiblePositions;
+    }
+
+    /** Returns the name that refers to the column at {@code position} wherever it is visible. */
+    Node.ColumnName nameColumn(int position) {
+        Entry entry = entries.get(position);
+        return new Node.ColumnName(
+                entry.database(), entry.tableAlias(), entry.column().name());
+    }
+
+    void setSelectItems(List<Statement.SelectItem> items) {
+        selectItems = items;
+    }
+
+    /** Returns the column at {@code position} of the outer row in {@code rowSlot}. */
+    Expression bindOuterColumn(int position, int rowSlot) {
+        return bindColumn(position).withEvaluator(new Evaluator.ColumnValue(position, false, rowSlot));
     }
 
     /** Records an aggregate of this scope that reads only columns of enclosing ones. */
@@ -211,19 +277,20 @@ public final class Scope {
     }
 
     private Expression resolveColumn(Node.ColumnName name, String clause) {
-        return parent == null || findPosition(name) >= 0
-                ? bindColumn(getPosition(name, clause))
-                : parent.resolveForSubquery(name, clause, 1);
-    }
-
-    private Expression resolveForSubquery(Node.ColumnName name, String clause, int distance) {
-        correlatedReferenceCount++;
-        if (parent != null && findPosition(name) < 0) {
-            return parent.resolveForSubquery(name, clause, distance + 1);
+        int ownPosition = findPosition(name);
+        if (ownPosition >= 0) {
+            return bindColumn(ownPosition);
         }
-        int position = getPosition(name, clause);
-        return bindColumn(position)
-                .withEvaluator((_, context) ->
-                        ((ExecutionContext) context).getOuterRows().reversed().get(distance - 1)[position]);
+        for (Scope outer = parent; outer != null; outer = outer.parent) {
+            int position = outer.findPosition(name);
+            if (position >= 0) {
+                return outer.bindOuterColumn(position, outer.slot);
+            }
+            if (name.table() == null
+                    && outer.selectItems.stream().anyMatch(item -> item.name().equalsIgnoreCase(name.name()))) {
+                throw SqlException.unsupported("an alias of an outer select list in a subquery");
+            }
+        }
+        throw createUnknownColumnError(name, clause);
     }
 }

@@ -37,14 +37,17 @@ record SelectList(List<Statement.SelectItem> items, Scope scope) {
 
     private static List<Statement.SelectItem> listColumns(Node.AllColumns all, Scope scope) {
         scope.getPlanning().binding().recordNodes(scope.getEntries().size());
-        List<Statement.SelectItem> columns = scope.getEntries().stream()
-                .filter(entry -> entry.matchesName(new Node.ColumnName(
-                        all.database(), all.table(), entry.column().name())))
-                .map(entry -> new Statement.SelectItem(
-                        new Node.ColumnName(
-                                null, entry.tableAlias(), entry.column().name()),
-                        entry.column().name(),
-                        false))
+        // A join with USING changes the order of *, but not that of one table's columns.
+        Stream<Integer> positions = scope.getVisiblePositions().stream();
+        List<Statement.SelectItem> columns = (all.table() == null ? positions : positions.sorted())
+                .filter(position -> scope.getEntries()
+                        .get(position)
+                        .matchesName(new Node.ColumnName(
+                                all.database(),
+                                all.table(),
+                                scope.getColumn(position).name())))
+                .map(position -> new Statement.SelectItem(
+                        scope.nameColumn(position), scope.getColumn(position).name(), false))
                 .toList();
         if (columns.isEmpty()) {
             throw all.table() == null

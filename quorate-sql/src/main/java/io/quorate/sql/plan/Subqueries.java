@@ -1,46 +1,126 @@
 package io.quorate.sql.plan;
 
+import static java.util.Objects.requireNonNull;
+
 import io.quorate.base.ErrorCode;
 import io.quorate.base.SqlException;
 import io.quorate.language.expression.AssignmentConversion;
-import io.quorate.language.expression.Binding;
 import io.quorate.language.expression.Coercibility;
 import io.quorate.language.expression.Comparison;
 import io.quorate.language.expression.Conversions;
+import io.quorate.language.expression.EvaluationContext;
 import io.quorate.language.expression.Evaluator;
 import io.quorate.language.expression.Expression;
 import io.quorate.language.expression.KeySet;
 import io.quorate.language.function.ExpressionBinder;
 import io.quorate.language.runtime.MemoryAccount;
+import io.quorate.language.runtime.StatementMemory;
 import io.quorate.language.syntax.Node;
 import io.quorate.language.syntax.Statement;
 import io.quorate.schema.ColumnType;
 import io.quorate.schema.TypeKind;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Binds scalar, EXISTS and IN subqueries. One that is neither correlated nor volatile runs once in an execution. */
-final class Subqueries {
-    private Subqueries() {}
+/**
+ * Binds the scalar, EXISTS and IN subqueries of one statement. Each is planned once, however often it is bound. One that
+ * is neither correlated nor volatile runs once in an execution.
+ */
+public final class Subqueries {
+    /**
+     * A planned subquery.
+     *
+     * @param references the columns of enclosing queries that it reads
+     * @param values evaluates to the {@code List} of the first values of the rows that its node needs
+     */
+    private record Planned(
+            QueryPlan plan, List<ColumnReferences.Reference> references, boolean isVolatile, Expression values) {}
 
-    static Expression bindSubquery(Node node, Scope scope, ExpressionBinder binder) {
-        Statement.Select query = switch (node) {
-            case Node.Exists exists -> exists.query();
-            case Node.InSubquery in -> in.query();
-            default -> ((Node.ScalarSubquery) node).query();
-        };
-        int previousReferenceCount = scope.getCorrelatedReferenceCount();
-        Binding binding = scope.getPlanning().binding();
-        int previousVolatileCount = binding.getVolatileCount();
+    private final IdentityHashMap<Statement.Select, Planned> plannedQueries = new IdentityHashMap<>(1);
+    private final IdentityHashMap<Statement.Select, Optional<MembershipLookup>> lookups = new IdentityHashMap<>(1);
+    private final List<StatementPlan.Subquery> plans = new ArrayList<>();
+
+    List<StatementPlan.Subquery> listPlans() {
+        return List.copyOf(plans);
+    }
+
+    /** Returns the columns of enclosing queries that {@code node}, a subquery that has been bound, reads. */
+    List<ColumnReferences.Reference> listReferences(Node node) {
+        Planned planned = plannedQueries.get(node.findQuery());
+        return planned == null ? List.of() : planned.references();
+    }
+
+    /**
+     * Returns an expression that evaluates to the {@code List} of the values of the subquery {@code node}.
+     *
+     * @param rowSlot the slot that has the row of {@code scope}, or -1 if the expression is evaluated on that row
+     */
+    Expression bindValues(Node node, Scope scope, int rowSlot) {
+        Planned planned = getOrPlanQuery(node, scope);
+        planned.references().forEach(scope.getPlanning().references()::addReference);
+        Expression values = readRowFromSlot(planned.values(), rowSlot);
+        return planned.isVolatile() ? scope.getPlanning().binding().markVolatile(values) : values;
+    }
+
+    /** Returns the table of which {@code node}, a subquery that has been bound, reads all rows, if there is one. */
+    @Nullable
+    TableUse findScannedTable(Node node) {
+        TableScan scan = MembershipLookup.findFirstScan(
+                requireNonNull(plannedQueries.get(node.findQuery())).plan().rows());
+        return scan != null && scan.read().path().isFullScan() ? scan.table() : null;
+    }
+
+    private static Expression readRowFromSlot(Expression expression, int rowSlot) {
+        return rowSlot == Evaluator.ColumnValue.NO_SLOT
+                ? expression
+                : expression.mapEvaluator(
+                        evaluator -> (_, context) -> evaluator.evaluate(context.getOuterRow(rowSlot), context));
+    }
+
+    private Planned getOrPlanQuery(Node node, Scope scope) {
+        Statement.Select query = requireNonNull(node.findQuery());
+        Planned planned = plannedQueries.get(query);
+        if (planned != null) {
+            return planned;
+        }
+        if (node instanceof Node.InSubquery && query.selection().limit() != null) {
+            throw SqlException.unsupported("LIMIT in an IN subquery, as in MySQL; put the query in a derived table");
+        }
+        PlanningContext planning = scope.getPlanning();
+        int mark = planning.references().getMark();
+        int previousVolatileCount = planning.binding().getVolatileCount();
         QueryPlan plan = node instanceof Node.ScalarSubquery
                 ? QueryPlanner.planScalarQuery(query, scope)
-                : QueryPlanner.planNestedQuery(query, scope.getPlanning(), scope);
-        boolean constant = scope.getCorrelatedReferenceCount() == previousReferenceCount
-                && binding.getVolatileCount() == previousVolatileCount;
+                : QueryPlanner.planNestedQuery(query, planning, scope);
+        List<ColumnReferences.Reference> references = planning.references().retainOuterReferences(mark, scope);
+        boolean isVolatile = planning.binding().getVolatileCount() != previousVolatileCount;
+        boolean constant = references.isEmpty() && !isVolatile;
+        long maxRowCount = node instanceof Node.Exists ? 1 : node instanceof Node.ScalarSubquery ? 2 : Long.MAX_VALUE;
+        Expression values = new Expression(
+                        plan.columns().getFirst().type(),
+                        true,
+                        constant,
+                        Coercibility.IMPLICIT,
+                        new ValueCollector(plan.rows(), scope.getSlot(), maxRowCount, constant))
+                .cacheIfConstant();
+        planned = new Planned(plan, references, isVolatile, values);
+        plannedQueries.put(query, planned);
+        plans.add(new StatementPlan.Subquery(plan.rows(), constant));
+        return planned;
+    }
+
+    /** {@code rowSlot} is that of {@link #bindValues}. */
+    Expression bindSubquery(Node node, Scope scope, ExpressionBinder binder, int rowSlot) {
+        Statement.Select query = requireNonNull(node.findQuery());
+        Expression values = bindValues(node, scope, rowSlot);
+        QueryPlan plan = getOrPlanQuery(node, scope).plan();
         if (node instanceof Node.Exists) {
-            return createExpression(
-                    ColumnType.BIGINT, constant, plan.rows(), 1, rows -> Conversions.fromBoolean(!rows.isEmpty()));
+            return reduceValues(values, ColumnType.BIGINT, (list, _) -> Conversions.fromBoolean(!list.isEmpty()));
         }
         if (plan.columns().size() != 1) {
             throw new SqlException(ErrorCode.OPERAND_COLUMN_COUNT, "Operand should contain 1 column(s)");
@@ -57,7 +137,7 @@ final class Subqueries {
             column = column.mapEvaluator(Evaluator.Converted::new);
         }
         if (!(node instanceof Node.InSubquery in)) {
-            Expression scalar = createExpression(column.type(), constant, plan.rows(), 2, Subqueries::getOnlyValue);
+            Expression scalar = reduceValues(values, column.type(), (list, _) -> getOnlyValue(list));
             if (hasOtherNumericValue) {
                 return scalar.mapEvaluator(Evaluator.Converted::new);
             }
@@ -76,19 +156,49 @@ final class Subqueries {
         }
         Expression operand = binder.bindNode(in.operand());
         // MySQL replaces such a query by its item, to which the rules for a constant then apply.
-        boolean isConstantItem = constant && item.constant() && query.from() == null && query.having() == null;
+        boolean isConstantItem = values.constant() && item.constant() && query.from() == null && query.having() == null;
         Expression candidate = isConstantItem && Comparison.isBigintColumn(operand) ? item : column;
         Comparison comparison = Comparison.of(List.of(operand, candidate), "=");
         boolean isYearConstant = isConstantItem && operand.getKind() == TypeKind.YEAR;
-        RowSource keys = plan.rows().projectRows(List.of(comparison.createKey(isYearConstant ? item : candidate)));
-        return KeySet.bindMembership(
+        Expression key = comparison.createKey(isYearConstant ? item : candidate);
+        Function<Expression, Expression> membership = source -> KeySet.bindMembership(
                 comparison.createKey(operand),
-                createExpression(
-                        column.type(),
-                        constant,
-                        keys,
-                        Long.MAX_VALUE,
-                        rows -> KeySet.of(rows.stream().map(row -> row[0]).toArray())));
+                reduceValues(source, source.type(), (list, context) -> createKeySet(list, key, context)));
+        Expression whole = membership.apply(values);
+        MembershipLookup lookup = findLookup(in, operand, scope);
+        if (lookup == null) {
+            return whole;
+        }
+        Expression matches = values.markVolatile()
+                .withEvaluator(new ValueCollector(lookup.rows(), scope.getSlot(), Long.MAX_VALUE, false));
+        Expression single = membership.apply(readRowFromSlot(matches, rowSlot));
+        return whole.withEvaluator(
+                (row, context) -> (lookup.prepareLookup(operand.evaluate(row, context), (ExecutionContext) context)
+                                ? single
+                                : whole)
+                        .evaluate(row, context));
+    }
+
+    private @Nullable MembershipLookup findLookup(Node.InSubquery membership, Expression operand, Scope scope) {
+        Planned planned = getOrPlanQuery(membership, scope);
+        if (!planned.isVolatile() && !lookups.containsKey(membership.query())) {
+            MembershipLookup lookup = MembershipLookup.planLookup(
+                    membership, operand, planned.plan(), planned.values().constant(), scope);
+            lookups.put(membership.query(), Optional.ofNullable(lookup));
+            if (lookup != null) {
+                plans.add(new StatementPlan.Subquery(lookup.rows(), false));
+            }
+        }
+        return lookups.getOrDefault(membership.query(), Optional.empty()).orElse(null);
+    }
+
+    private static KeySet createKeySet(List<?> values, Expression key, EvaluationContext context) {
+        @Nullable Object[] keys = new @Nullable Object[values.size()];
+        for (int index = 0; index < keys.length; index++) {
+            context.recordWork(1);
+            keys[index] = key.evaluate(new @Nullable Object[] {values.get(index)}, context);
+        }
+        return KeySet.of(keys);
     }
 
     /** Returns whether MySQL replaces {@code query} by a hexadecimal or bit literal, which is also a number. */
@@ -102,33 +212,50 @@ final class Subqueries {
                                 node -> node instanceof Node.ColumnName || node instanceof Node.UserVariable));
     }
 
-    private static @Nullable Object getOnlyValue(List<@Nullable Object[]> rows) {
-        if (rows.size() > 1) {
+    private static @Nullable Object getOnlyValue(List<?> values) {
+        if (values.size() > 1) {
             throw new SqlException(ErrorCode.SUBQUERY_MULTIPLE_ROWS, "Subquery returns more than 1 row");
         }
-        return rows.isEmpty() ? null : rows.getFirst()[0];
+        return values.isEmpty() ? null : values.getFirst();
     }
 
-    private static Expression createExpression(
-            ColumnType type,
-            boolean constant,
-            RowSource source,
-            long maxRowCount,
-            Function<List<@Nullable Object[]>, @Nullable Object> reducer) {
-        return new Expression(type, true, constant, Coercibility.IMPLICIT, (row, evaluation) -> {
-                    ExecutionContext context = (ExecutionContext) evaluation;
-                    context.getOuterRows().add(row);
-                    try {
-                        List<@Nullable Object[]> rows = source.collectRows(context, maxRowCount);
-                        if (!constant) {
-                            rows.forEach(collected ->
-                                    context.getMemory().addBytes(-MemoryAccount.estimateRowBytes(collected)));
-                        }
-                        return reducer.apply(rows);
-                    } finally {
-                        context.getOuterRows().removeLast();
+    private static Expression reduceValues(
+            Expression values, ColumnType type, BiFunction<List<?>, EvaluationContext, @Nullable Object> reducer) {
+        return new Expression(
+                type,
+                true,
+                values.constant(),
+                Coercibility.IMPLICIT,
+                (row, context) -> reducer.apply((List<?>) requireNonNull(values.evaluate(row, context)), context));
+    }
+
+    /** Runs a subquery for the row on which it is evaluated. Only {@code isRetained} values keep their memory. */
+    private record ValueCollector(PlanNode rows, int slot, long maxRowCount, boolean isRetained) implements Evaluator {
+        @Override
+        public Object evaluate(@Nullable Object[] outerRow, EvaluationContext evaluation) {
+            ExecutionContext context = (ExecutionContext) evaluation;
+            context.setOuterRow(slot, outerRow);
+            StatementMemory memory = context.getStatementMemory();
+            MemoryAccount account = context.getMemory();
+            long previousBytes = account.getUsedBytes();
+            long mark = memory.suspendScopes();
+            List<@Nullable Object> values = new ArrayList<>();
+            try {
+                rows.produceRows(context, row -> {
+                    values.add(row[0]);
+                    int bytes = MemoryAccount.estimateValueBytes(row[0]);
+                    if (isRetained) {
+                        memory.addAttemptBytes(bytes);
+                    } else {
+                        account.addBytes(bytes);
                     }
-                })
-                .cacheIfConstant();
+                    return values.size() < maxRowCount;
+                });
+            } finally {
+                memory.resumeScopes(mark);
+            }
+            account.addBytes(previousBytes - account.getUsedBytes());
+            return values;
+        }
     }
 }

@@ -2,21 +2,33 @@ package io.quorate.sql.plan;
 
 import static java.util.Objects.requireNonNull;
 
+import io.quorate.base.ErrorCode;
+import io.quorate.base.SqlException;
+import io.quorate.language.expression.Binding;
+import io.quorate.language.runtime.SqlLimits;
 import io.quorate.language.syntax.TableReference;
 import io.quorate.language.syntax.TableSource;
 import io.quorate.transaction.TableLayout;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 
 /** Collects the user tables of a statement while it is planned. */
 public final class TableUses {
+    private final ExecutionContext execution;
     private final IdentityHashMap<TableSource.Named, TableReference> references = new IdentityHashMap<>(2);
     private final IdentityHashMap<TableSource.Named, TableUse> usesBySource = new IdentityHashMap<>(2);
     private final List<TableUse> uses = new ArrayList<>();
+    private final BitSet usesInDerivedTables = new BitSet();
+    private final Map<Long, Long> rowCountsByTableId = new HashMap<>();
+    private int nestedTableCount;
 
-    public TableUses(List<TableReference> statementReferences) {
+    public TableUses(List<TableReference> statementReferences, ExecutionContext execution) {
+        this.execution = execution;
         statementReferences.forEach(reference -> references.put(reference.source(), reference));
     }
 
@@ -29,5 +41,59 @@ public final class TableUses {
 
     public List<TableUse> listUses() {
         return List.copyOf(uses);
+    }
+
+    public int getUseCount() {
+        return uses.size();
+    }
+
+    /** Records that the uses from {@code firstIndex} on belong to a derived table. */
+    void markDerived(int firstIndex) {
+        usesInDerivedTables.set(firstIndex, uses.size());
+    }
+
+    /**
+     * Returns whether a derived table among the uses from {@code firstIndex} on reads the table of {@code target}. As
+     * MySQL does, throws error 1093 if a subquery reads it directly.
+     */
+    public boolean checkReadsOfTarget(TableUse target, int firstIndex) {
+        boolean isRead = false;
+        for (TableUse use : uses.subList(firstIndex, uses.size())) {
+            if (use.index() != target.index() && use.getTableId() == target.getTableId()) {
+                if (!usesInDerivedTables.get(use.index())) {
+                    throw new SqlException(
+                            ErrorCode.UPDATE_TABLE_USED,
+                            "You can't specify target table '%s' for update in FROM clause"
+                                    .formatted(target.reference().source().alias()));
+                }
+                isRead = true;
+            }
+        }
+        return isRead;
+    }
+
+    /** Runs the {@code planner} of a query with {@code tableCount} tables, or throws if they exceed a limit. */
+    <T> T planQuery(int tableCount, Supplier<T> planner) {
+        if (tableCount > SqlLimits.MAX_JOIN_TABLE_COUNT
+                || nestedTableCount + tableCount > SqlLimits.MAX_NESTED_TABLE_COUNT) {
+            throw new SqlException(
+                    ErrorCode.TOO_MANY_TABLES,
+                    "Too many tables; the limits are %d in a join, and %d in a query and those that enclose it"
+                            .formatted(SqlLimits.MAX_JOIN_TABLE_COUNT, SqlLimits.MAX_NESTED_TABLE_COUNT));
+        }
+        nestedTableCount += tableCount;
+        try {
+            return planner.get();
+        } finally {
+            nestedTableCount -= tableCount;
+        }
+    }
+
+    long estimateRowCount(TableUse use, Binding binding) {
+        return rowCountsByTableId.computeIfAbsent(use.getTableId(), _ -> {
+            long rowCount = execution.estimateRowCount(use.table());
+            binding.addGuard(new RowCountGuard(use.table(), rowCount));
+            return rowCount;
+        });
     }
 }

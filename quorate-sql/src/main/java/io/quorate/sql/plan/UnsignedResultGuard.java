@@ -1,11 +1,13 @@
 package io.quorate.sql.plan;
 
 import io.quorate.base.SqlException;
+import io.quorate.language.expression.Conversions;
 import io.quorate.language.expression.Expression;
 import io.quorate.language.syntax.Node;
 import io.quorate.language.syntax.Statement;
-import io.quorate.language.syntax.TableSource;
+import io.quorate.schema.ColumnType;
 import java.math.BigInteger;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /** Refuses a result from 2^63 on that PREPARE may have described as signed, because Connector/J reads it as negative. */
@@ -19,21 +21,21 @@ final class UnsignedResultGuard {
         int[] positions = IntStream.range(0, plan.outputs().size())
                 .filter(position -> !hasFixedType(query, plan, position))
                 .toArray();
-        RowSource rows = (context, consumer) -> plan.rows().produceRows(context, row -> {
+        Expression check = Expression.deriveFrom(List.of(), ColumnType.BIGINT, (row, _) -> {
             for (int position : positions) {
                 if (row[position] instanceof BigInteger value && value.bitLength() == Long.SIZE) {
                     throw SqlException.unsupported(
                             "a result from 2^63 on that is computed from a choice between a string or NULL parameter and an unsigned value; CAST it to UNSIGNED");
                 }
             }
-            return consumer.test(row);
+            return Conversions.TRUE;
         });
-        return new QueryPlan(plan.columns(), rows, plan.outputs(), plan.access());
+        return new QueryPlan(plan.columns(), new PlanNode.Filter(plan.rows(), check), plan.outputs());
     }
 
     private static boolean hasFixedType(Statement.Select query, QueryPlan plan, int position) {
         Expression output = plan.outputs().get(position);
-        return (output.isTableColumn() && query.from() instanceof TableSource.Named)
+        return (output.isTableColumn() && plan.columns().get(position).origin() != null)
                 || (query.items().size() == plan.outputs().size()
                         && query.items().get(position).expression() instanceof Node.Cast);
     }

@@ -127,8 +127,7 @@ final class CachedStatement {
         }
         long previousBytes = memory.getAttemptBytes();
         PlanningContext planning = execution.createPlanningContext(catalog);
-        StatementPlan plan = new StatementPlan(
-                createPlan(statement, planning, execution), planning.tables().listUses());
+        StatementPlan plan = StatementPlan.of(createPlan(statement, planning, execution), planning);
         Variant added = new Variant(
                 plan,
                 memory.getAttemptBytes() - previousBytes,

@@ -26,10 +26,13 @@ import io.quorate.sql.api.ResultColumn;
 import io.quorate.sql.api.SchemaLock;
 import io.quorate.sql.api.StatementContext;
 import io.quorate.sql.api.UpdateResult;
+import io.quorate.sql.plan.ColumnReferences;
 import io.quorate.sql.plan.ExecutionContext;
+import io.quorate.sql.plan.PlanNode;
 import io.quorate.sql.plan.PlanningContext;
 import io.quorate.sql.plan.Scope;
 import io.quorate.sql.plan.StatementPlan;
+import io.quorate.sql.plan.Subqueries;
 import io.quorate.sql.plan.TableUse;
 import io.quorate.sql.plan.TableUses;
 import io.quorate.store.ReadView;
@@ -38,13 +41,14 @@ import io.quorate.store.payload.SessionResult;
 import io.quorate.transaction.AutoIncrementSequence;
 import io.quorate.transaction.LockRequester;
 import io.quorate.transaction.TableAccess;
+import io.quorate.transaction.TableLayout;
 import io.quorate.transaction.TableWrites;
 import io.quorate.transaction.Transaction;
 import io.quorate.transaction.WriteGate;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.temporal.ChronoUnit;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -60,6 +64,7 @@ import org.jspecify.annotations.Nullable;
 /** One attempt to run a statement: its arguments, warnings and memory, and its view of the session. */
 final class Execution implements ExecutionContext, StatementContext {
     private static final int EVALUATIONS_PER_WORK_UNIT = 32;
+    private static final @Nullable Object[][] NO_OUTER_ROWS = {};
 
     final SqlSession session;
     final StatementRunner runner;
@@ -73,6 +78,7 @@ final class Execution implements ExecutionContext, StatementContext {
     private @Nullable Instant startTime;
 
     private @Nullable Caches caches;
+    private @Nullable Object[][] outerRows = NO_OUTER_ROWS;
     private @Nullable SessionSchemaLock schemaLock;
     private boolean strict;
     private boolean throwsWarnings;
@@ -82,7 +88,7 @@ final class Execution implements ExecutionContext, StatementContext {
     private record Caches(
             IdentityHashMap<Evaluator, @Nullable Object> constants,
             Map<List<String>, List<@Nullable Object[]>> systemTables,
-            List<@Nullable Object[]> outerRows) {}
+            IdentityHashMap<PlanNode, Object> nodeStates) {}
 
     Execution(SqlSession session, StatementRunner runner, Invocation invocation, @Nullable CommitTag commitTag) {
         this.session = session;
@@ -125,7 +131,9 @@ final class Execution implements ExecutionContext, StatementContext {
                 hasSqlMode(SqlMode.ONLY_FULL_GROUP_BY),
                 new Binding(this, false),
                 invocation.statement().getParsed().assignedVariables(),
-                new TableUses(invocation.statement().getTableReferences()));
+                new TableUses(invocation.statement().getTableReferences(), this),
+                new Subqueries(),
+                new ColumnReferences());
     }
 
     /** Binds and admits an expression outside a plan, which is evaluated on rows of {@code columns}. */
@@ -201,7 +209,7 @@ final class Execution implements ExecutionContext, StatementContext {
 
     private Caches getCaches() {
         if (caches == null) {
-            caches = new Caches(new IdentityHashMap<>(4), new HashMap<>(), new ArrayList<>());
+            caches = new Caches(new IdentityHashMap<>(4), new HashMap<>(), new IdentityHashMap<>(2));
         }
         return caches;
     }
@@ -281,8 +289,36 @@ final class Execution implements ExecutionContext, StatementContext {
     }
 
     @Override
-    public List<@Nullable Object[]> getOuterRows() {
-        return getCaches().outerRows();
+    public @Nullable Object[] getOuterRow(int slot) {
+        return outerRows[slot];
+    }
+
+    @Override
+    public void setOuterRow(int slot, @Nullable Object[] row) {
+        if (slot >= outerRows.length) {
+            outerRows = Arrays.copyOf(outerRows, 2 * slot + 2);
+        }
+        outerRows[slot] = row;
+    }
+
+    @Override
+    public <T> T getNodeState(PlanNode node, Class<T> type, Supplier<T> factory) {
+        return type.cast(getCaches().nodeStates().computeIfAbsent(node, _ -> factory.get()));
+    }
+
+    @Override
+    public long estimateRowCount(TableLayout table) {
+        if (!control.isOnWorker()) {
+            throw control.suspendForBlockingRead();
+        }
+        try (ReadView view = session.services.store.openReadView()) {
+            // The statement is planned again before it reads a table that has changed.
+            TableDefinition current =
+                    view.getCatalog().findTable(table.getDefinition().id());
+            return current == null
+                    ? 0
+                    : view.getKeyspace(current.primaryKey().keyspaceId()).estimateKeyCount();
+        }
     }
 
     @Override

@@ -75,10 +75,10 @@ final class StatementExecutor {
             case Statement.ShowWarnings(boolean errorsOnly) ->
                 runner.results.writeRowSet(session.diagnostics.toRowSet(errorsOnly));
             case Statement.Show show -> runner.results.writeRowSet(executeShow(show));
-            case Statement.Explain(Statement.DataStatement statement) -> {
+            case Statement.Explain explain -> {
                 runner.confirmRead();
-                yield runner.results.writeRowSet(Explanation.explainPlan(
-                        statement, execution.getPlan(statement).root()));
+                yield runner.results.writeRowSet(
+                        Explanation.explainPlan(explain, execution.getPlan(explain.statement())));
             }
         };
     }

@@ -3,6 +3,7 @@ package io.quorate.sql.write;
 import io.quorate.language.syntax.Statement;
 import io.quorate.sql.api.UpdateResult;
 import io.quorate.sql.plan.ExecutionContext;
+import io.quorate.sql.plan.PlanNode;
 import io.quorate.sql.plan.PlanningContext;
 import io.quorate.sql.plan.Scope;
 import io.quorate.sql.plan.TableUse;
@@ -20,12 +21,13 @@ public final class DeletePlan implements WritePlan {
         target = planning.useDeleteTarget(statement);
         TableLayout table = target.table();
         Scope scope = Scope.ofTable(planning, table, statement.table().alias());
-        selector = new RowSelector(table, statement.table(), statement.selection(), scope, false);
+        selector = new RowSelector(target, statement.selection(), scope, false);
+        planning.tables().checkReadsOfTarget(target, 0);
     }
 
     @Override
-    public Access getAccess() {
-        return selector.getAccess();
+    public PlanNode getTree() {
+        return selector.getTree();
     }
 
     @Override

@@ -13,6 +13,7 @@ import io.quorate.language.syntax.Statement;
 import io.quorate.language.syntax.TableSource;
 import io.quorate.sql.api.UpdateResult;
 import io.quorate.sql.plan.ExecutionContext;
+import io.quorate.sql.plan.PlanNode;
 import io.quorate.sql.plan.PlanningContext;
 import io.quorate.sql.plan.QueryPlan;
 import io.quorate.sql.plan.QueryPlanner;
@@ -75,15 +76,14 @@ public record InsertPlan(
         }
         QueryPlan query =
                 statement.query() == null ? null : planQuery(statement.query(), planning, table, scope, positions);
+        // Only the query ends before the first write.
+        int firstUseIndex = query == null ? 0 : planning.tables().getUseCount();
+        List<ColumnAssignment> onDuplicate = bindOnDuplicate(statement, planning, table, columns, omittedPositions);
+        if (planning.tables().checkReadsOfTarget(target, firstUseIndex) && rows.size() != 1) {
+            throw SqlException.unsupported("a subquery of the target table in an INSERT of several rows");
+        }
         return new InsertPlan(
-                target,
-                positions,
-                omittedPositions,
-                rows,
-                query,
-                bindOnDuplicate(statement, planning, table, columns, omittedPositions),
-                statement.ignore(),
-                statement.replace());
+                target, positions, omittedPositions, rows, query, onDuplicate, statement.ignore(), statement.replace());
     }
 
     private static QueryPlan planQuery(
@@ -103,7 +103,7 @@ public record InsertPlan(
                         targets.bindColumn(positions[index]).type(),
                         mayUseTemporaryTable))
                 .toList();
-        return new QueryPlan(plan.columns(), plan.rows().projectRows(values), values, plan.access());
+        return new QueryPlan(plan.columns(), new PlanNode.Project(plan.rows(), values), values);
     }
 
     /** The items before the first {@code *} align with the first {@code positions}, and those after the last with the last. */
@@ -189,8 +189,8 @@ public record InsertPlan(
     }
 
     @Override
-    public @Nullable Access getAccess() {
-        return query == null ? null : query.access();
+    public @Nullable PlanNode getTree() {
+        return query == null ? null : query.rows();
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.quorate.sql.write;
 import io.quorate.language.syntax.Statement;
 import io.quorate.sql.api.UpdateResult;
 import io.quorate.sql.plan.ExecutionContext;
+import io.quorate.sql.plan.PlanNode;
 import io.quorate.sql.plan.PlanningContext;
 import io.quorate.sql.plan.Scope;
 import io.quorate.sql.plan.TableUse;
@@ -22,16 +23,17 @@ public final class UpdatePlan implements WritePlan {
         target = planning.useTable(statement.table());
         TableLayout table = target.table();
         Scope scope = Scope.ofTable(planning, table, statement.table().alias());
-        selector = new RowSelector(table, statement.table(), statement.selection(), scope, true);
+        selector = new RowSelector(target, statement.selection(), scope, true);
         assignments = ColumnAssignment.bindAll(
                 statement.assignments(), scope, ColumnAssignment.createBinder(scope, scope, table));
         ColumnAssignment.checkTargets(table, assignments);
         ignore = statement.ignore();
+        planning.tables().checkReadsOfTarget(target, 0);
     }
 
     @Override
-    public Access getAccess() {
-        return selector.getAccess();
+    public PlanNode getTree() {
+        return selector.getTree();
     }
 
     @Override
@@ -41,7 +43,6 @@ public final class UpdatePlan implements WritePlan {
         List<LockedRow> rows = selector.lockRows(writes, context);
         int changedCount = 0;
         for (LockedRow row : rows) {
-
             changedCount +=
                     editor.updateRow(row, row.getValues().clone(), assignments) == RowEditor.Outcome.CHANGED ? 1 : 0;
             editor.finishRow();

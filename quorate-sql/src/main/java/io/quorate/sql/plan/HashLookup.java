@@ -1,0 +1,121 @@
+package io.quorate.sql.plan;
+
+import io.quorate.base.ErrorCode;
+import io.quorate.base.SqlException;
+import io.quorate.language.expression.Expression;
+import io.quorate.language.runtime.MemoryAccount;
+import io.quorate.language.runtime.StatementMemory;
+import io.quorate.schema.value.Numbers;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The inner side of a hash join: keeps the rows of {@code input}, which depend on no outer row, until the statement
+ * ends. Each run produces at least those whose {@code buildKeys} equal the {@code probeKeys} of the outer rows.
+ *
+ * @param mayRescan whether {@code input} can run several times. The first run then builds nothing, because a single
+ *     outer row is common, and a table that does not fit in memory is scanned for each outer row.
+ */
+record HashLookup(PlanNode input, List<Expression> buildKeys, List<Expression> probeKeys, boolean mayRescan)
+        implements PlanNode {
+    private static final int ENTRY_BYTES = 96;
+
+    /** More scans of a table that exceeds the memory would take hours where an index takes seconds. */
+    private static final int MAX_OVERFLOW_SCAN_COUNT = 32;
+
+    private static final @Nullable Object[] EMPTY_ROW = {};
+
+    /** The table of one execution. */
+    private static final class State {
+        private @Nullable Map<Object, List<@Nullable Object[]>> rowsByKey;
+        private long bytes;
+        private long runCount;
+    }
+
+    @Override
+    public boolean produceRows(ExecutionContext context, Predicate<@Nullable Object[]> consumer) {
+        State state = context.getNodeState(this, State.class, State::new);
+        if (++state.runCount == (mayRescan ? 2 : 1)) {
+            buildTable(state, context);
+        }
+        if (state.rowsByKey == null) {
+            if (state.runCount > MAX_OVERFLOW_SCAN_COUNT && !buildKeys.isEmpty()) {
+                throw new SqlException(
+                        ErrorCode.OUT_OF_SORT_MEMORY,
+                        "The hash table of a join or subquery exceeds limit=%d bytes; add an index on the compared columns"
+                                .formatted(getMaxBytes(context)));
+            }
+            return input.produceRows(context, consumer);
+        }
+        context.recordWork(1);
+        Object key = state.rowsByKey.isEmpty() ? null : computeKey(probeKeys, EMPTY_ROW, context);
+        List<@Nullable Object[]> rows = key == null ? null : state.rowsByKey.get(key);
+        for (int index = 0; rows != null && index < rows.size(); index++) {
+            if (!consumer.test(rows.get(index))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static long getMaxBytes(ExecutionContext context) {
+        return context.getStatementMemory().getLimitBytes() / 2;
+    }
+
+    private void buildTable(State state, ExecutionContext context) {
+        StatementMemory memory = context.getStatementMemory();
+        long maxBytes = mayRescan ? getMaxBytes(context) : Long.MAX_VALUE;
+        Map<Object, List<@Nullable Object[]>> rowsByKey = new HashMap<>();
+        boolean isComplete = input.produceRows(context, row -> {
+            Object key = computeKey(buildKeys, row, context);
+            if (key != null) {
+                long bytes = MemoryAccount.estimateRowBytes(row) + estimateKeyBytes(key);
+                memory.addAttemptBytes(bytes);
+                state.bytes += bytes;
+                rowsByKey.computeIfAbsent(key, _ -> new ArrayList<>(1)).add(row);
+            }
+            return state.bytes <= maxBytes;
+        });
+        if (isComplete) {
+            state.rowsByKey = rowsByKey;
+        } else {
+            memory.addAttemptBytes(-state.bytes);
+        }
+    }
+
+    private static long estimateKeyBytes(Object key) {
+        return ENTRY_BYTES
+                + (key instanceof List<?> values
+                        ? MemoryAccount.estimateRowBytes(values.toArray())
+                        : MemoryAccount.getStringLength(key));
+    }
+
+    /** Returns null if a value is NULL, and so equals nothing. */
+    private static @Nullable Object computeKey(
+            List<Expression> keys, @Nullable Object[] row, ExecutionContext context) {
+        @Nullable Object[] values = RowSource.evaluateAll(keys, row, context);
+        for (int index = 0; index < values.length; index++) {
+            Object value = values[index];
+            if (value == null) {
+                return null;
+            }
+            values[index] = normalizeNumber(value);
+        }
+        return values.length == 1 ? values[0] : Arrays.asList(values);
+    }
+
+    /** Gives equal exact numbers one class and one scale. */
+    private static Object normalizeNumber(Object value) {
+        if (value instanceof Long || value instanceof Double || !(value instanceof Number number)) {
+            return value;
+        }
+        BigDecimal decimal = Numbers.toDecimal(number).stripTrailingZeros();
+        return decimal.scale() <= 0 ? Numbers.narrowInteger(decimal.toBigInteger()) : decimal;
+    }
+}

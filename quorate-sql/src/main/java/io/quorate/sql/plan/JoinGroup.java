@@ -1,0 +1,57 @@
+package io.quorate.sql.plan;
+
+import io.quorate.language.syntax.Node;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tables that are joined by inner joins, in any order that their {@link Member#predecessors} allow, and the conditions
+ * that their joined rows must satisfy. A set of tables is a mask with one bit for each index in the FROM clause.
+ */
+record JoinGroup(List<Member> members, List<Condition> conditions) {
+    /** An operand of AND in a WHERE or ON clause, and the scope of that clause. */
+    record Condition(Node node, Scope scope, String clause) {
+        static List<Condition> splitPredicate(@Nullable Node predicate, Scope scope, String clause) {
+            return predicate == null
+                    ? List.of()
+                    : predicate.splitOperands("AND").stream()
+                            .map(node -> new Condition(node, scope, clause))
+                            .toList();
+        }
+    }
+
+    /**
+     * One table, or the operand of an outer join whose columns are NULL where it has no match.
+     *
+     * @param optional that operand with the ON clause, or null for one table
+     * @param predecessors the tables that STRAIGHT_JOIN puts first
+     */
+    record Member(long tables, @Nullable JoinGroup optional, long predecessors) {}
+
+    static JoinGroup ofTable(int index) {
+        return new JoinGroup(List.of(new Member(1L << index, null, 0)), List.of());
+    }
+
+    long getTables() {
+        return members.stream().mapToLong(Member::tables).reduce(0, (first, second) -> first | second);
+    }
+
+    JoinGroup addConditions(List<Condition> added) {
+        return new JoinGroup(
+                members, Stream.concat(conditions.stream(), added.stream()).toList());
+    }
+
+    /** Returns the inner join of this group with {@code other}, whose members follow {@code predecessors}. */
+    JoinGroup joinWith(JoinGroup other, long predecessors) {
+        Stream<Member> added = other.members.stream()
+                .map(member -> new Member(member.tables, member.optional, member.predecessors | predecessors));
+        return new JoinGroup(Stream.concat(members.stream(), added).toList(), conditions)
+                .addConditions(other.conditions);
+    }
+
+    /** Returns a group whose only member is this one as the optional operand of an outer join. */
+    JoinGroup makeOptional() {
+        return new JoinGroup(List.of(new Member(getTables(), this, 0)), List.of());
+    }
+}

@@ -1,0 +1,53 @@
+package io.quorate.sql.plan;
+
+import io.quorate.language.expression.Expression;
+import io.quorate.language.runtime.StatementMemory;
+import io.quorate.sql.access.AccessPath;
+import io.quorate.sql.access.IndexScan;
+import io.quorate.transaction.TableWrites;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the rows of a user table that satisfy the predicate of an access path, from the snapshot or with locks.
+ *
+ * @param read the path, and how it is read with locks
+ * @param filters whether the scan has a predicate
+ * @param isWholeQuery whether this is the only table of the outermost query, whose limit {@code read} has
+ */
+public record TableScan(TableUse table, LockingRead read, boolean filters, boolean isWholeQuery) implements PlanNode {
+    /** Returns a scan whose consumer decides when it ends. */
+    static TableScan of(TableUse table, AccessPath path, boolean filters) {
+        return new TableScan(
+                table, new LockingRead(path, null, table.getLocking(), null, Limit.NONE, false), filters, false);
+    }
+
+    @Override
+    public boolean produceRows(ExecutionContext context, Predicate<@Nullable Object[]> consumer) {
+        StatementMemory memory = context.getStatementMemory();
+        long mark = memory.getKeyBytes();
+        try {
+            if (!context.locksRows(table)) {
+                return scanSnapshot(context, consumer);
+            }
+            TableWrites writes = context.getWrites(table);
+            return isWholeQuery
+                    ? read.produceRows(writes, context, consumer)
+                    : read.streamRows(writes, context, consumer);
+        } finally {
+            memory.releaseKeyBytes(mark);
+        }
+    }
+
+    private boolean scanSnapshot(ExecutionContext context, Predicate<@Nullable Object[]> consumer) {
+        Expression residual = read.residual();
+        return IndexScan.scanRows(
+                read.path(),
+                () -> context.awaitSnapshot(table),
+                () -> context.findWrites(table),
+                context::getTransaction,
+                read.limit().getEnd(context),
+                context,
+                (values, _) -> (residual != null && !residual.isTrue(values, context)) || consumer.test(values));
+    }
+}
