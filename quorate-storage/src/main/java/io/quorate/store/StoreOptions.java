@@ -32,6 +32,11 @@ public record StoreOptions(
     /** Index blocks need the block cache, so the row cache gets the larger share only of what exceeds this. */
     private static final long PREFERRED_BLOCK_CACHE_BYTES = 256L << 20;
 
+    /** The block cache cedes this much to the lookup cache, which replaces it whenever memory is scarce. */
+    private static final long LOOKUP_SHARE_BYTES = 128L << 20;
+
+    private static final long MIN_BLOCK_CACHE_BYTES = 48L << 20;
+
     /** Twice the share of indexes and filters in the files of the main job's table. */
     private static final int MAX_INDEX_PERCENT = 1;
 
@@ -59,7 +64,7 @@ public record StoreOptions(
                 blockCacheBytes / 2);
     }
 
-    /** Divides {@code memoryBytes} among the memtables and the two caches. */
+    /** Divides {@code memoryBytes} among the memtables and the caches. */
     public static StoreOptions forMemory(long memoryBytes) {
         long writeBufferBytes = Math.min(memoryBytes / 3, MAX_WRITE_BUFFER_BYTES);
         long cacheBytes = memoryBytes - writeBufferBytes;
@@ -67,8 +72,17 @@ public record StoreOptions(
                 Math.max(cacheBytes / 4, (cacheBytes - PREFERRED_BLOCK_CACHE_BYTES) * 2 / 3), MAX_ROW_CACHE_BYTES);
         long spareBytes = (cacheBytes - rowCacheBytes - PREFERRED_BLOCK_CACHE_BYTES) / 4;
         long keyFilterBytes = spareBytes < MIN_KEY_FILTER_BYTES ? 0 : spareBytes;
+        long blockBytes = cacheBytes - rowCacheBytes - keyFilterBytes;
         return new StoreOptions(
-                rowCacheBytes, cacheBytes - rowCacheBytes - keyFilterBytes, writeBufferBytes, 4, keyFilterBytes);
+                rowCacheBytes,
+                Math.max(Math.min(blockBytes, MIN_BLOCK_CACHE_BYTES), blockBytes - LOOKUP_SHARE_BYTES),
+                writeBufferBytes,
+                4,
+                writeBufferBytes / 4,
+                writeBufferBytes / 4,
+                writeBufferBytes,
+                keyFilterBytes,
+                blockBytes / 2);
     }
 
     /**

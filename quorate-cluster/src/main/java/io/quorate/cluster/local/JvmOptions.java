@@ -40,6 +40,8 @@ public final class JvmOptions {
             "-XX:+UseG1GC",
             "-XX:+AlwaysPreTouch",
             "-XX:MaxTenuringThreshold=1",
+            // The young generation is fixed, so a larger heap would not shorten the pauses (journal/memory-budget.md).
+            "-XX:GCTimeRatio=1",
             "-XX:MetaspaceSize=128m",
             "-XX:ParallelGCThreads=4",
             "-XX:CICompilerCount=3",

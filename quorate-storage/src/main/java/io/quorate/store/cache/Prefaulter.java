@@ -12,7 +12,7 @@ import java.util.concurrent.Executors;
  */
 final class Prefaulter implements AutoCloseable {
     private static final int PAGE_BYTES = 4096;
-    private static final int STEP_BYTES = 1 << 20;
+    private static final int STEP_BYTES = 256 << 10;
     private static final VarHandle WORD = ValueLayout.JAVA_LONG.varHandle();
 
     private final ExecutorService executor = Executors.newSingleThreadExecutor(
