@@ -32,7 +32,6 @@ public final class AioBlockReader implements BlockReader, AutoCloseable {
     private final boolean isNonblocking;
     private final LongSupplier nanoClock;
     private final NativeMemory slotMemory;
-    private final MemorySegment slotBuffers;
     private final @Nullable SubmittedRead[] submittedReads;
     private final int[] batchSlots;
     private final ArrayDeque<BlockRead> queuedReads = new ArrayDeque<>();
@@ -48,8 +47,7 @@ public final class AioBlockReader implements BlockReader, AutoCloseable {
         context = new AioContext(slotCount, eventDescriptor);
         isNonblocking = eventDescriptor != AioContext.NO_EVENT_DESCRIPTOR;
         this.nanoClock = nanoClock;
-        slotMemory = allocateAligned((long) slotCount * SLOT_BYTES);
-        slotBuffers = sliceAligned(slotMemory, (long) slotCount * SLOT_BYTES);
+        slotMemory = new NativeMemory((long) slotCount * SLOT_BYTES, FileAccess.ALIGNMENT_BYTES);
         submittedReads = new SubmittedRead[slotCount];
         batchSlots = new int[slotCount];
         freeSlots = new int[slotCount];
@@ -62,15 +60,6 @@ public final class AioBlockReader implements BlockReader, AutoCloseable {
     /** Opens a reader with at most {@code slotCount} reads in flight, which signals {@code completions} after each. */
     public static AioBlockReader openForEventLoop(int slotCount, EventDescriptor completions) throws IOException {
         return new AioBlockReader(slotCount, completions.getNumber(), System::nanoTime);
-    }
-
-    private static NativeMemory allocateAligned(long byteCount) {
-        return new NativeMemory(byteCount + FileAccess.ALIGNMENT_BYTES);
-    }
-
-    private static MemorySegment sliceAligned(NativeMemory memory, long byteCount) {
-        MemorySegment segment = memory.getSegment();
-        return segment.asSlice(Math.floorMod(-segment.address(), FileAccess.ALIGNMENT_BYTES), byteCount);
     }
 
     @Override
@@ -148,10 +137,10 @@ public final class AioBlockReader implements BlockReader, AutoCloseable {
         NativeMemory allocation = null;
         MemorySegment buffer;
         if (length <= SLOT_BYTES) {
-            buffer = slotBuffers.asSlice((long) slot * SLOT_BYTES, length);
+            buffer = slotMemory.getSegment().asSlice((long) slot * SLOT_BYTES, length);
         } else {
-            allocation = allocateAligned(length);
-            buffer = sliceAligned(allocation, length);
+            allocation = new NativeMemory(length, FileAccess.ALIGNMENT_BYTES);
+            buffer = allocation.getSegment();
             allocatedBytes += length;
         }
         boolean mayBlock = !isNonblocking || !file.supportsNoWait();

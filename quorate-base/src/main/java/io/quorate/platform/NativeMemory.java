@@ -31,7 +31,11 @@ public final class NativeMemory implements AutoCloseable {
     private final MemorySegment segment;
 
     public NativeMemory(long byteCount) {
-        long allocatedBytes = byteCount + CACHE_LINE_BYTES;
+        this(byteCount, CACHE_LINE_BYTES);
+    }
+
+    public NativeMemory(long byteCount, int alignmentBytes) {
+        long allocatedBytes = byteCount + alignmentBytes;
         try {
             allocation = (MemorySegment) CALLOC.invokeExact(allocatedBytes, 1L);
         } catch (Throwable e) {
@@ -42,7 +46,7 @@ public final class NativeMemory implements AutoCloseable {
         }
         segment = allocation
                 .reinterpret(allocatedBytes)
-                .asSlice(Math.floorMod(-allocation.address(), CACHE_LINE_BYTES), byteCount);
+                .asSlice(Math.floorMod(-allocation.address(), alignmentBytes), byteCount);
     }
 
     private static MethodHandle findFunction(String name, FunctionDescriptor descriptor) {
@@ -64,7 +68,7 @@ public final class NativeMemory implements AutoCloseable {
         }
     }
 
-    /** Returns the memory, which starts at a cache line. */
+    /** Returns the memory, which is aligned to a cache line unless the constructor got another alignment. */
     public MemorySegment getSegment() {
         return segment;
     }

@@ -48,12 +48,12 @@ final class CacheShard {
     private long prefaultedEntryBytes;
 
     /** {@code memory} must be zeroed. */
-    CacheShard(MemorySegment memory, Prefaulter prefaulter) {
+    CacheShard(MemorySegment memory, int alignmentBytes, Prefaulter prefaulter) {
         this.prefaulter = prefaulter;
         maxBucketCount = Math.toIntExact(memory.byteSize() / SHARD_BYTES_PER_BUCKET);
         bucketCount = Math.min(maxBucketCount, MAX_INITIAL_BUCKET_COUNT);
         buckets = memory.asSlice(0, (long) maxBucketCount * BUCKET_BYTES);
-        entryMemory = memory.asSlice(buckets.byteSize());
+        entryMemory = memory.asSlice(Math.ceilDiv(buckets.byteSize(), alignmentBytes) * alignmentBytes);
         entries = new EntryRing(entryMemory);
         entryLimitBytes = entryMemory.byteSize();
     }

@@ -46,8 +46,12 @@ final class EntryRing {
         return Math.max(getOffset(endPosition), previousEndOffset);
     }
 
-    /** Returns whether the next entry overwrites another. */
+    /** Returns false while there is unused memory, even if that lies beyond entries that must be overwritten first. */
     boolean isFull() {
+        return isOverwriting() && previousEndOffset >= limitBytes / 4 * 3;
+    }
+
+    private boolean isOverwriting() {
         return getOffset(endPosition) < previousEndOffset;
     }
 
@@ -82,7 +86,7 @@ final class EntryRing {
         long offset = getOffset(position);
         long endOffset = getOffset(endPosition);
         long remainingBytes = offset >= endOffset ? offset - endOffset : limitBytes - endOffset + offset;
-        return isFull() && remainingBytes < limitBytes / 2;
+        return isOverwriting() && remainingBytes < limitBytes / 2;
     }
 
     /** Returns the position of the new entry, which must satisfy {@link #canHold}. */

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RowCache implements AutoCloseable {
     private static final int SHARD_COUNT = 16;
+    private static final int HUGE_PAGE_BYTES = 2 << 20;
+    private static final long MIN_ALIGNED_BYTES = 256L << 20;
 
     private final NativeMemory memory;
     private final Prefaulter prefaulter = new Prefaulter();
@@ -22,11 +24,14 @@ public final class RowCache implements AutoCloseable {
 
     /** Memory becomes resident only as rows fill it, up to {@code capacityBytes} or a lower {@link #setLimit limit}. */
     public RowCache(long capacityBytes) {
-        memory = new NativeMemory(capacityBytes);
-        long shardBytes = capacityBytes / SHARD_COUNT / NativeMemory.CACHE_LINE_BYTES * NativeMemory.CACHE_LINE_BYTES;
+        // A partly used huge page is resident as a whole, so each region of a large cache starts at one.
+        int alignmentBytes = capacityBytes >= MIN_ALIGNED_BYTES ? HUGE_PAGE_BYTES : NativeMemory.CACHE_LINE_BYTES;
+        memory = new NativeMemory(capacityBytes, alignmentBytes);
+        long shardBytes = capacityBytes / SHARD_COUNT / alignmentBytes * alignmentBytes;
         Arrays.setAll(
                 shards,
-                index -> new CacheShard(memory.getSegment().asSlice(index * shardBytes, shardBytes), prefaulter));
+                index -> new CacheShard(
+                        memory.getSegment().asSlice(index * shardBytes, shardBytes), alignmentBytes, prefaulter));
     }
 
     /** Returns the row in the snapshot at {@code snapshotSequence}, or null if the cache does not know it. */

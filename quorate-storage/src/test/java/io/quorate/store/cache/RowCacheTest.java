@@ -153,6 +153,18 @@ class RowCacheTest {
         }
     }
 
+    @Test
+    void fillsMemoryThatRaisedLimitAdds() {
+        try (RowCache large = new RowCache(1 << 30)) {
+            large.setLimit(4 << 20);
+            IntStream.range(0, 50_000).forEach(id -> large.offerRow(createKey(1, id), new byte[200], 1));
+            large.setLimit(32 << 20);
+            IntStream.range(0, 50_000).forEach(id -> large.offerRow(createKey(2, id), new byte[200], 1));
+
+            assertThat(countCachedRows(large, 2, 50_000)).isGreaterThan(49_000);
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void keepsHotRowsDuringScanOfSeveralTimesItsSize(boolean isUpdate) {
