@@ -19,7 +19,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /** An installed client program. A test whose program is missing is skipped. */
-record ClientProgram(Path executable) {
+public record ClientProgram(Path executable) {
     record Result(int exitCode, String output) {}
 
     /** Finds {@code name} in PATH; if {@code probeArguments} are given, the first one that succeeds with them. */
@@ -35,7 +35,7 @@ record ClientProgram(Path executable) {
     }
 
     /** Finds a program beside MySQL's server, because MariaDB installs programs of the same names. */
-    static ClientProgram findMysqlProgram(String name) {
+    public static ClientProgram findMysqlProgram(String name) {
         return skipIfMissing(
                 "MySQL's " + name,
                 MysqlServer.findServerProgram()
@@ -54,7 +54,7 @@ record ClientProgram(Path executable) {
     }
 
     /** Runs the program, which must succeed, and returns its output. {@code input} may be null. */
-    String runSuccessfully(Path input, String... arguments) {
+    public String runSuccessfully(Path input, String... arguments) {
         Result result = runProgram(input, arguments);
         assertThat(result.exitCode())
                 .as("exit code of %s; output:%n%s", executable, result.output())

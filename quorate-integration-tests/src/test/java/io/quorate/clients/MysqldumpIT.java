@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.testing.ClusterFixture;
 import io.quorate.testing.MysqlServer;
+import io.quorate.testing.Polling;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,6 +14,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -75,7 +77,11 @@ class MysqldumpIT {
                 password=%s
                 """.formatted(MYSQL.getPort(), MYSQL.getPassword()));
         try (Connection connection = MYSQL.openConnection()) {
-            executeSql(connection, "DROP DATABASE IF EXISTS restored", "CREATE DATABASE restored");
+            executeSql(
+                    connection,
+                    "RESET BINARY LOGS AND GTIDS",
+                    "DROP DATABASE IF EXISTS restored",
+                    "CREATE DATABASE restored");
 
             loadDump(dumpDatabase(mysqlOptions, "shop", consistencyOption), quorateOptions, "shop");
             loadDump(dumpDatabase(quorateOptions, "shop", consistencyOption), mysqlOptions, "restored");
@@ -85,6 +91,32 @@ class MysqldumpIT {
         }
         assertThat(dumpDatabase(mysqlOptions, "restored", "--compact"))
                 .hasSameBinaryContentAs(dumpDatabase(mysqlOptions, "shop", "--compact"));
+    }
+
+    /** With GTIDs, mysqldump takes the global read lock, which a replica refuses. Only accounts that may read the binary log see them. */
+    @Test
+    void dumpsAReplicaWithoutGtids() throws Exception {
+        ClientTarget.resetDatabase(CLUSTER);
+        String password = CLUSTER.runJsonCommand("user", "add", "reporting")
+                .get("password")
+                .asString();
+        String options = "--defaults-file=" + ClientTarget.ROUTER.writeOptionFile(CLUSTER, directory);
+        String port = "--port="
+                + CLUSTER.getConfig()
+                        .getNode(CLUSTER.listReplicas("g1").getFirst())
+                        .sqlAddress()
+                        .port();
+        ClientProgram program = ClientProgram.findMysqlProgram("mysqldump");
+        String[] asReader = {options, port, "--user=reporting", "--password=" + password, "--single-transaction", "shop"
+        };
+        Polling.waitUntil(
+                "the replica has the account",
+                () -> program.runProgram(null, asReader).exitCode() == 0);
+
+        assertThat(program.runProgram(null, options, port, "--single-transaction", "shop")
+                        .output())
+                .contains("1235", "--set-gtid-purged=OFF");
+        program.runSuccessfully(null, options, port, "--single-transaction", "--set-gtid-purged=OFF", "shop");
     }
 
     private Path dumpDatabase(Path optionFile, String database, String option) throws IOException {

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.mysql.auth.Greeting;
 import io.quorate.mysql.auth.LoginRequest;
+import java.io.BufferedInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.Socket;
 
@@ -13,11 +15,13 @@ public final class SocketClient implements AutoCloseable {
     private static final int READ_TIMEOUT_MILLIS = 120_000;
 
     private final Socket socket;
+    private final InputStream input;
 
     /** Connects to {@code port} on the loopback interface. */
     public SocketClient(int port) throws IOException {
         socket = new Socket(InetAddress.getLoopbackAddress(), port);
         socket.setSoTimeout(READ_TIMEOUT_MILLIS);
+        input = new BufferedInputStream(socket.getInputStream());
     }
 
     /** Connects and logs in. */
@@ -39,9 +43,9 @@ public final class SocketClient implements AutoCloseable {
 
     /** Returns the next packet, or null if the server has closed the connection. */
     public Packet readPacket() throws IOException {
-        PayloadReader header = new PayloadReader(socket.getInputStream().readNBytes(Packet.HEADER_BYTES));
+        PayloadReader header = new PayloadReader(input.readNBytes(Packet.HEADER_BYTES));
         return header.hasRemaining()
-                ? new Packet(socket.getInputStream().readNBytes((int) header.readInteger(3)), header.readByte() + 1)
+                ? new Packet(input.readNBytes((int) header.readInteger(3)), header.readByte() + 1)
                 : null;
     }
 

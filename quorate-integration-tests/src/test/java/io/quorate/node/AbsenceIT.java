@@ -38,7 +38,7 @@ class AbsenceIT {
             LogSettings.SMALL.replayBytes() + 6L * LogSettings.SMALL.segmentBytes();
 
     @RegisterExtension
-    static final ClusterFixture CLUSTER = new ClusterFixture(1);
+    static final ClusterFixture CLUSTER = new ClusterFixture(1).withBinlogRetentionHours(0);
 
     private String absentNode;
     private List<String> otherNodes;

@@ -1,6 +1,7 @@
 package io.quorate.node;
 
 import static io.quorate.testing.Polling.waitUntil;
+import static io.quorate.testing.SqlAssertions.assertSqlError;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.base.Deadline;
@@ -22,9 +23,11 @@ import io.quorate.cluster.local.LaunchOptions;
 import io.quorate.cluster.local.LocalCluster;
 import io.quorate.cluster.local.LocalTopology;
 import io.quorate.cluster.local.PortReservation;
+import io.quorate.cluster.security.Credentials;
 import io.quorate.platform.Directories;
 import io.quorate.replication.ReplicationSettings;
 import io.quorate.store.GroupVersion;
+import io.quorate.testing.BinlogPosition;
 import io.quorate.testing.CommandResult;
 import io.quorate.testing.Polling;
 import io.quorate.workload.Check;
@@ -41,6 +44,9 @@ import io.quorate.workload.table.TableShape;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -145,6 +151,24 @@ class RollingUpgradeIT {
         runMigrationCommand("start", rounding, database, "--accept-data-loss").assertExitCode(0);
     }
 
+    private CommandResult addReplicationAccount() {
+        return CommandResult.runCommand(
+                "user",
+                "add",
+                "consumer",
+                "--role=replication",
+                "--cluster=" + cluster.getConfig().file());
+    }
+
+    private BinlogPosition readBinlogPosition() throws SQLException {
+        try (Connection connection = DriverManager.getConnection(
+                "jdbc:mysql://" + cluster.getConfig().getRouter(null).writeAddress() + "/",
+                Credentials.ADMIN_USER,
+                cluster.getCredentials().adminPassword())) {
+            return BinlogPosition.read(connection);
+        }
+    }
+
     private CommandResult runMigrationCommand(String... arguments) {
         List<String> command = new ArrayList<>(List.of(arguments));
         command.addFirst("migration");
@@ -210,6 +234,8 @@ class RollingUpgradeIT {
         upgradeProcess("g1-n4");
         promoteNode("g1-n2");
         assertThat(listAppliedVersions()).hasSize(5).containsOnly(GroupVersion.V3.getNumber());
+        assertThat(addReplicationAccount().exitCode()).isNotZero();
+        assertSqlError(1235, this::readBinlogPosition);
         restartWithEmptyDisk(
                 "g1-n5", () -> runPreviousRelease("local", "start-node", "--dir=" + cluster.getDirectory(), "g1-n5"));
 
@@ -218,6 +244,8 @@ class RollingUpgradeIT {
                 "every node has the latest group version",
                 () -> listAppliedVersions().equals(Collections.nCopies(5, GroupVersion.LATEST.getNumber())));
         completeMigration("across-versions");
+        addReplicationAccount().assertExitCode(0);
+        assertThat(readBinlogPosition().gtids()).contains(":1-");
         CheckReport report = new GroupCheck(
                         cluster.getClient(),
                         cluster.getConfig().getGroup("g1"),

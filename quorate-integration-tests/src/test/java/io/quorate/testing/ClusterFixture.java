@@ -21,6 +21,7 @@ import io.quorate.workload.group.GroupAdmin;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -56,6 +57,7 @@ public final class ClusterFixture
     private int nodesPerGroup = LocalTopology.NODES_PER_GROUP;
     private boolean automaticStart = true;
     private ByteSize nodeMemory;
+    private int binlogRetentionHours = ClusterConfig.DEFAULT_BINLOG_RETENTION_HOURS;
     private List<SeededDefect> defects = List.of();
     private boolean sharedByClass;
     private PortReservation ports;
@@ -83,6 +85,11 @@ public final class ClusterFixture
     /** Selects the standard memory profile with this {@code node_memory}. */
     public ClusterFixture withNodeMemory(ByteSize budget) {
         nodeMemory = budget;
+        return this;
+    }
+
+    public ClusterFixture withBinlogRetentionHours(int hours) {
+        binlogRetentionHours = hours;
         return this;
     }
 
@@ -264,6 +271,10 @@ public final class ClusterFixture
             Files.writeString(
                     config.file(),
                     Files.readString(config.file()).replace("memory_profile: small", "node_memory: " + nodeMemory));
+        }
+        if (binlogRetentionHours != config.binlogRetentionHours()) {
+            Files.writeString(
+                    config.file(), "binlog_retention_hours: " + binlogRetentionHours + "\n", StandardOpenOption.APPEND);
         }
         cluster = LocalCluster.open(
                 directory,

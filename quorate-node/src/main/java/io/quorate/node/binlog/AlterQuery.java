@@ -26,7 +26,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,8 +40,8 @@ final class AlterQuery {
     private final List<String> clauses = new ArrayList<>();
 
     private AlterQuery(TableDefinition source, TableDefinition target, ZoneId conversionZone) {
-        this.source = source;
-        this.target = target;
+        this.source = DdlQueries.omitUnkeyedAutoIncrement(source);
+        this.target = DdlQueries.omitUnkeyedAutoIncrement(target);
         boolean usesZone = new TableChange(source, target).dependsOnTimeZone()
                 || listAddedColumns()
                         .anyMatch(column -> column.type().kind() != TypeKind.TIMESTAMP
@@ -166,17 +165,31 @@ final class AlterQuery {
         for (IndexDefinition index : subtractIndexes(target, source)) {
             clauses.add("ADD " + DefinitionFormatter.formatIndex(target, index));
         }
+        // MySQL keeps the visibility of an index that one statement drops and adds.
+        for (IndexDefinition index : target.declaredIndexes()) {
+            if (source.findIndex(index.name())
+                    .filter(previous -> previous.visible() != index.visible()
+                            && omitStorage(previous).equals(omitStorage(index)))
+                    .isPresent()) {
+                clauses.add(
+                        "ALTER INDEX " + quoteIdentifier(index.name()) + (index.visible() ? " VISIBLE" : " INVISIBLE"));
+            }
+        }
     }
 
     private static List<IndexDefinition> subtractIndexes(TableDefinition table, TableDefinition other) {
-        UnaryOperator<IndexDefinition> omitStorage =
-                index -> index.withKeyspaceId(IndexDefinition.UNASSIGNED).withPrimary(false);
         List<IndexDefinition> otherIndexes =
-                other.declaredIndexes().stream().map(omitStorage).toList();
+                other.declaredIndexes().stream().map(AlterQuery::omitStorage).toList();
         return table.declaredIndexes().stream()
-                .map(omitStorage)
-                .filter(index -> !otherIndexes.contains(index))
+                .filter(index -> !otherIndexes.contains(omitStorage(index)))
                 .toList();
+    }
+
+    /** Keeps what only a new index can change. */
+    private static IndexDefinition omitStorage(IndexDefinition index) {
+        return index.withKeyspaceId(IndexDefinition.UNASSIGNED)
+                .withPrimary(false)
+                .withVisible(true);
     }
 
     /** MySQL renames the constraints that it keeps together with their table. */

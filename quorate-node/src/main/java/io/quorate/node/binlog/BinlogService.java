@@ -32,9 +32,6 @@ import org.slf4j.LoggerFactory;
 public final class BinlogService implements BinaryLog {
     private static final Logger LOG = LoggerFactory.getLogger(BinlogService.class);
 
-    /** Off until the tests with real consumers exist (journal/binary-log.md). */
-    private static final boolean IS_SERVED = false;
-
     /** Each stream has a thread and a few MiB. */
     static final int MAX_STREAM_COUNT = 16;
 
@@ -132,7 +129,7 @@ public final class BinlogService implements BinaryLog {
 
     @Override
     public Optional<Contents> findContents() {
-        return IS_SERVED && source.store().getGroupVersion().isAtLeast(GroupVersion.V4)
+        return source.store().getGroupVersion().isAtLeast(GroupVersion.V4)
                 ? Optional.of(new CurrentContents())
                 : Optional.empty();
     }

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.joining;
 
 import io.quorate.node.changes.SchemaChange;
 import io.quorate.schema.Collation;
+import io.quorate.schema.ColumnDefault;
 import io.quorate.schema.DatabaseDefinition;
 import io.quorate.schema.TableDefinition;
 import io.quorate.sql.metadata.DefinitionFormatter;
@@ -45,6 +46,17 @@ final class DdlQueries {
                 .toList();
     }
 
+    /** An import adds the secondary indexes last, and MySQL refuses AUTO_INCREMENT until the column has one. */
+    static TableDefinition omitUnkeyedAutoIncrement(TableDefinition table) {
+        return table.withColumns(table.columns().stream()
+                .map(column -> column.isAutoIncrement()
+                                && table.indexes().stream()
+                                        .noneMatch(index -> index.columnIds().getFirst() == column.id())
+                        ? column.withDefault(new ColumnDefault.None())
+                        : column)
+                .toList());
+    }
+
     static String formatName(TableDefinition table) {
         return quoteIdentifier(table.database()) + "." + quoteIdentifier(table.name());
     }
@@ -74,7 +86,8 @@ final class DdlQueries {
                         : 0)
                 .sum();
         return new Query(
-                DefinitionFormatter.formatTable(table, autoIncrement == 0 ? 1 : autoIncrement, ZoneOffset.UTC),
+                DefinitionFormatter.formatTable(
+                        omitUnkeyedAutoIncrement(table), autoIncrement == 0 ? 1 : autoIncrement, ZoneOffset.UTC),
                 table.database());
     }
 

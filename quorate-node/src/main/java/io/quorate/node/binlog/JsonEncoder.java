@@ -2,7 +2,12 @@ package io.quorate.node.binlog;
 
 import io.quorate.base.ByteWriter;
 import io.quorate.language.json.JsonValue;
+import io.quorate.mysql.statement.FieldType;
+import io.quorate.schema.ColumnType;
+import io.quorate.schema.TypeKind;
+import io.quorate.schema.value.JsonText;
 import io.quorate.schema.value.Text;
+import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.Iterator;
 
@@ -17,10 +22,12 @@ final class JsonEncoder {
     private static final int UINT64 = 10;
     private static final int DOUBLE = 11;
     private static final int STRING = 12;
+    private static final int OPAQUE = 15;
 
     /** Added to the type of a container that has offsets of four bytes. */
     private static final int LARGE = 1;
 
+    private static final int MAX_EXACT_DIGIT_COUNT = 18;
     private static final int TOO_LARGE = -1;
     private static final int MAX_SMALL_BYTES = 0xFFFF;
 
@@ -60,6 +67,12 @@ final class JsonEncoder {
 
     /** As in MySQL, a positive integer that needs more than 32 bits is unsigned. */
     private int writeNumber(String text) {
+        boolean isSmallInteger = text.length() <= MAX_EXACT_DIGIT_COUNT && !text.contains(".");
+        if (!isSmallInteger
+                && !JsonText.normalizeDocument(text, "a number").toString().equals(text)
+                && writeDecimal(new BigDecimal(text))) {
+            return OPAQUE;
+        }
         if (text.contains(".") || text.contains("e")) {
             return writeScalar(DOUBLE, Double.doubleToRawLongBits(Double.parseDouble(text)), Double.BYTES);
         }
@@ -74,6 +87,23 @@ final class JsonEncoder {
                 number.signum() > 0 && number.bitLength() > Integer.SIZE ? UINT64 : INT64,
                 number.longValue(),
                 Long.BYTES);
+    }
+
+    /** Keeps the digits of a number that neither an integer nor a double prints. Returns false if no DECIMAL type holds it. */
+    private boolean writeDecimal(BigDecimal number) {
+        int precision = Math.max(number.precision(), number.scale());
+        if (number.scale() < 0
+                || number.scale() > ColumnType.MAX_DECIMAL_SCALE
+                || precision > ColumnType.MAX_DECIMAL_PRECISION) {
+            return false;
+        }
+        byte[] digits = ValueEncoder.encodeDecimal(ColumnType.ofDecimal(precision, number.scale()), number);
+        out.writeByte(FieldType.fromKind(TypeKind.DECIMAL));
+        out.writeVarInt(2 + digits.length);
+        out.writeByte(precision);
+        out.writeByte(number.scale());
+        out.writeBytes(digits);
+        return true;
     }
 
     private int writeScalar(int type, long bits, int byteCount) {

@@ -109,7 +109,7 @@ final class ValueEncoder {
     }
 
     /** Groups of nine digits extend from the decimal point. A negative number has every bit inverted, and so has the sign. */
-    private static byte[] encodeDecimal(ColumnType type, BigDecimal value) {
+    static byte[] encodeDecimal(ColumnType type, BigDecimal value) {
         String significantDigits =
                 value.setScale(type.scale()).unscaledValue().abs().toString();
         String digits = "0".repeat(type.length() - significantDigits.length()) + significantDigits;

@@ -106,6 +106,6 @@ record LockStatementExecutor(StatementRunner runner, Execution execution) {
     private static SqlException createReplicaError(String statement) {
         return SqlException.unsupported(
                 statement
-                        + " on a replica, which cannot hold writes; use the primary or START TRANSACTION WITH CONSISTENT SNAPSHOT");
+                        + " on a replica, which cannot hold writes; use the primary or START TRANSACTION WITH CONSISTENT SNAPSHOT (mysqldump --single-transaction --set-gtid-purged=OFF)");
     }
 }
