@@ -7,6 +7,7 @@ Each file records one design decision: the problem, the options with their figur
 - [Node-local backfill against rows copied through the log](backfill-through-log.md)
 - [Keeping background work away from requests](background-scheduling.md)
 - [The baseline](baseline.md)
+- [The binary log](binary-log.md)
 - [The cost of a row in a JVM's first build](build-cost.md)
 - [A build in a worker process](build-worker.md)
 - [Client authentication](client-authentication.md)

@@ -3,7 +3,7 @@
 **Problem.** A binary log and a log archive both read entries long after apply. In 0.2.0 that was impossible in general: a row image
 needs a definition that a cut-over or `DROP` has removed, a committed entry may have been rejected without a trace, no entry has a
 time, only the replication thread may read the log, and the log is trimmed as soon as no member needs it. Every node must give a reader
-the same answer, so the additions are part of group version 4. No command uses them yet.
+the same answer, so the additions are part of group version 4. [The binary log](binary-log.md) uses them.
 
 The options below were compared by reading the code. None was timed.
 

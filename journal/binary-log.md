@@ -1,0 +1,66 @@
+# The binary log
+
+**Problem.** Nothing could follow a group, so an import had no way back. MySQL's consumers need a byte stream with files, offsets and GTIDs,
+and it must be the same on every node, or a failover breaks them. [log-history.md](log-history.md) made old entries decodable. Unless a figure is given, the
+options were compared by reading the code and what the consumers require.
+
+No file is written. A thread for each client encodes the committed entries on demand (`node.changes`, `node.binlog`), and polls every 10 ms, so the
+write path wakes nobody. Writing real files would have doubled the log's disk traffic and space on every node, with or without a consumer.
+
+## Positions
+
+| Option | Result |
+|---|---|
+| GTIDs only | `mysqlbinlog` and many libraries ask by file and position. |
+| An offset computed from the log index | A MySQL replica adds up the sizes of its events and reconnects with that sum, so offsets must be real. |
+| A file for each entry | A replica would rotate its relay log for each transaction. |
+| A file for each 4,096 indexes, with real offsets | No state, but a bulk load makes a file of gigabytes: offsets overflow, and a status must encode all of it under the global read lock. |
+| **Apply ends a file after 8 MiB of entries** | Chosen. One record for each file, at most 65,536, and one counter in each batch. A position costs at most one file of encoding, and the record's time gives the retention by age. |
+
+A control entry also starts a file. Otherwise a restored group would lack the start of its current file. The counter is raised where the applied index is,
+because a check entry writes its batch early, and a restart after that would have lost the entry's bytes on one node.
+
+The encoding is thereby a format: a release that changes the size of any event moves positions, and must do so from a new group version.
+
+## GTIDs
+
+My first design was the log index as the number. But a GTID can carry one DDL statement, and an import creates its database and all tables in one entry.
+Splitting that entry would have made the start of an import non-atomic, so apply records the extra statements and later numbers shift. The XID is the log index.
+
+## Statements
+
+The submitted text of a migration is unusable: a revert has none, and the text does not fix `NOW()`. The statement is derived from the two definitions, with the
+time zone from the history and the start time from the initial values. Generated changes against a real replica (`ReplicatedStatementIT`, 112 seeds) and the other tests found three wrong guesses:
+
+- `DROP KEY k, ADD KEY k (...) INVISIBLE` keeps the old visibility in MySQL 8.4. It needs `ALTER INDEX`.
+- An import creates a table before the index of its `AUTO_INCREMENT` column, which MySQL refuses. The attribute now arrives with the index.
+- Stored JSON can hold `-1.50`, which no double prints. It is sent as a decimal.
+
+**A new `AUTO_INCREMENT` column** has the numbers that the primary logged in a hidden column, under concurrent writes. A replica would number differently, and then update the wrong rows without an error.
+
+| Option | Result |
+|---|---|
+| Emit the hidden column and its updates | Exact, but a snapshot from that time lacks the column, and it outlives a rollback. |
+| Refuse the migration while a consumer exists | The group does not know its consumers. |
+| Always end the stream | Also for an empty table. |
+| **Check the logged numbers, and end the stream only if they are not MySQL's** | Chosen. It reads the log of the numbering again. |
+
+## Rows
+
+A transaction logs net changes, so `RowOrder` sorts them by the unique keys that they release and take, and splits one row of each cycle. Deleting all changed rows
+first would be simpler, but shows consumers no updates. An import's changes keep the source's order, which is valid.
+
+## Retention
+
+Replicated holds were not needed: each node derives a hold from the files' times. It leaves four reserves free, two more than the log of absent members does,
+because write admission and compactions count only space that is free. Leaving room for a rewrite of every table would spare the trimming, but keeps no log on a half-full disk.
+
+## mysqldump
+
+With `gtid_mode=ON`, `mysqldump --single-transaction` takes the global read lock, which readers, writers and replicas refuse. Those two roles therefore see `OFF`.
+An admin who dumps a replica needs `--set-gtid-purged=OFF`. Accepting the lock there would make a dump with several connections inconsistent.
+
+## Changed tests
+
+- `AbsenceIT` waits for the smallest log, so its cluster sets `binlog_retention_hours: 0`.
+- `MysqldumpIT` resets the GTIDs of MySQL before each case, because a dump of a group now sets `gtid_purged`, which must not overlap.
