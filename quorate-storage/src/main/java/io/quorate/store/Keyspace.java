@@ -212,6 +212,10 @@ public final class Keyspace extends ReferenceCounted {
         }
     }
 
+    LookupTrees getLookupTrees() {
+        return database.getLookupTrees();
+    }
+
     int getColumnFamilyId() {
         return columnFamilyId;
     }

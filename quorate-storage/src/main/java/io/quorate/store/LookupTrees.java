@@ -8,7 +8,9 @@ import io.quorate.store.unflushed.KeyLog;
 import io.quorate.store.unflushed.UnflushedWrites;
 import java.lang.management.ManagementFactory;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +35,7 @@ final class LookupTrees {
     private final StoreOptions options;
     private final FlushedSequence flushedSequence = new FlushedSequence();
     private final AtomicBoolean isFlushReserved = new AtomicBoolean();
+    private final Set<Keyspace> upcomingKeyspaces = ConcurrentHashMap.newKeySet();
     private volatile Runnable demandListener = () -> {};
     private volatile @Nullable Tracking tracking;
     private volatile boolean wasUsed;
@@ -66,6 +69,26 @@ final class LookupTrees {
         return tree != null && tree.isUsable(keyspace) && !current.writes.hasOverflowed() ? tree : null;
     }
 
+    /** Includes {@code keyspace} in each refresh, although no view has it yet. */
+    void addUpcomingKeyspace(Keyspace keyspace) {
+        upcomingKeyspaces.add(keyspace);
+    }
+
+    /** Returns once no refresh uses {@code keyspace}, unless a view has it. Blocks. */
+    synchronized void removeUpcomingKeyspace(Keyspace keyspace) {
+        upcomingKeyspaces.remove(keyspace);
+    }
+
+    /** Returns whether trees are in use, and {@code keyspace} has no usable one yet. */
+    boolean isPreparing(Keyspace keyspace) {
+        Tracking current = tracking;
+        if (current == null) {
+            return false;
+        }
+        LookupTree tree = current.trees.get(keyspace);
+        return tree == null || !tree.isUsable(keyspace);
+    }
+
     /** Returns whether a lookup has started since the last call. */
     boolean pollUse() {
         boolean result = wasUsed;
@@ -74,10 +97,12 @@ final class LookupTrees {
     }
 
     /**
-     * Starts tracking if necessary, and lists the files of {@code keyspaces} again where they have changed. Returns whether
+     * Starts tracking if necessary, and lists the files of the {@code readable} and the upcoming keyspaces again where they have changed. Returns whether
      * {@link #flushWrites} is needed. {@code sequence} is that of a version at {@code appliedIndex}. Blocks.
      */
-    synchronized boolean refreshTrees(Collection<Keyspace> keyspaces, long appliedIndex, long sequence) {
+    synchronized boolean refreshTrees(Collection<Keyspace> readable, long appliedIndex, long sequence) {
+        Set<Keyspace> keyspaces = new HashSet<>(readable);
+        keyspaces.addAll(upcomingKeyspaces);
         Tracking current = tracking;
         if (current == null || current.writes.hasOverflowed()) {
             current = restartTracking();

@@ -2,11 +2,14 @@ package io.quorate.migration.shadow;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.quorate.base.Deadline;
 import io.quorate.migration.shadow.ShadowLayout.Part;
 import io.quorate.migration.shadow.ShadowProgress.Phase;
 import io.quorate.platform.Directories;
+import io.quorate.store.UpcomingKeyspaces;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -15,6 +18,7 @@ import java.util.function.BooleanSupplier;
 /** Takes a build through its passes on the calling thread, from where its manifest ends (journal/range-pipeline.md). */
 final class BuildPipeline {
     private static final long REPLAY_POLL_NANOS = MILLISECONDS.toNanos(5);
+    private static final Duration LOOKUP_PREPARATION_TIMEOUT = Duration.ofSeconds(2);
 
     /** A drop stalls apply briefly, so it waits until a prompt cut-over is unlikely. */
     private static final long DELTA_RETENTION_NANOS = MILLISECONDS.toNanos(5000);
@@ -47,17 +51,23 @@ final class BuildPipeline {
         ResultMerger merger = new ResultMerger(context, unmergedResults, isSourceFinal);
         recoverTasks(merger);
         InitialSource initialSource = InitialSource.measureOnce(context);
-        try (ConflictMonitor conflictMonitor = new ConflictMonitor(context, merger::isCurrent)) {
+        try (ConflictMonitor conflictMonitor = new ConflictMonitor(context, merger::isCurrent);
+                UpcomingKeyspaces upcoming = new UpcomingKeyspaces()) {
             TaskScheduler scheduler = new TaskScheduler(context, conflictMonitor, initialSource, merger);
             context.progress().startPhase(Phase.BACKFILL);
 
             scheduler.runPass(new Backfill(context, Task.Kind.SCAN, initialSource));
             context.workers().awaitAll(List.of(stateFlush));
+            context.layout().parts().stream()
+                    .filter(Part::inSourceOrder)
+                    .forEach(part -> upcoming.addKeyspace(context.keyspaces().getKeyspace(part)));
             context.progress().startPhase(Phase.MERGE);
             for (Part part : listLoadOrder()) {
                 PartLoader.loadPart(context, part, scheduler);
+                upcoming.addKeyspace(context.keyspaces().getKeyspace(part));
             }
             context.progress().startPhase(Phase.VERIFY);
+            awaitLookups(upcoming, scheduler);
             while (environment.throttle().getExcessRows() > 0
                     || !environment.callOnApplyThread(capture::confirmVerified)) {
                 scheduler.advanceVerification();
@@ -65,6 +75,21 @@ final class BuildPipeline {
             context.progress().startPhase(Phase.READY);
             stayReady(scheduler);
         }
+    }
+
+    /** Otherwise every cache miss would block a worker thread just after the cut-over. */
+    private void awaitLookups(UpcomingKeyspaces upcoming, TaskScheduler scheduler) throws IOException {
+        Deadline deadline = Deadline.after(LOOKUP_PREPARATION_TIMEOUT);
+        while (!upcoming.arePrepared() && !deadline.isExpired() && !hasReachedCutOver()) {
+            scheduler.advanceVerification();
+        }
+    }
+
+    private boolean hasReachedCutOver() {
+        return isSourceFinal.getAsBoolean()
+                || environment
+                        .store()
+                        .hasStagedWrites(environment.plan().source().id());
     }
 
     /**
