@@ -19,6 +19,9 @@ public final class AioBlockReader implements BlockReader, AutoCloseable {
     /** The reads that may wait for a slot. A disk completes them well within the timeout. */
     static final int MAX_QUEUED_READS = 4096;
 
+    /** Before Linux 5.13, a range that is in the page cache is refused like a full device queue, and stays so. */
+    private static final int MAX_RETRY_COUNT = 4;
+
     /** Covers a block of the tables at any alignment. Longer reads allocate their buffers. */
     private static final int SLOT_BYTES = 16 << 10;
 
@@ -35,6 +38,9 @@ public final class AioBlockReader implements BlockReader, AutoCloseable {
     private final @Nullable SubmittedRead[] submittedReads;
     private final int[] batchSlots;
     private final ArrayDeque<BlockRead> queuedReads = new ArrayDeque<>();
+
+    /** The reads whose submission would have blocked. */
+    private final ArrayDeque<BlockRead> deferredReads = new ArrayDeque<>();
 
     /** A stack, so that few buffers become resident. */
     private final int[] freeSlots;
@@ -73,7 +79,18 @@ public final class AioBlockReader implements BlockReader, AutoCloseable {
 
     /** Returns whether a read is queued or the kernel has one, which includes those that have timed out. */
     public boolean hasReads() {
-        return !queuedReads.isEmpty() || (!isClosed && getSubmittedCount() > 0);
+        return !queuedReads.isEmpty() || hasDeferredReads() || (!isClosed && getSubmittedCount() > 0);
+    }
+
+    /** Returns whether the device's queue was full. The owner then calls {@link #requeueDeferredReads} soon. */
+    public boolean hasDeferredReads() {
+        return !deferredReads.isEmpty();
+    }
+
+    public void requeueDeferredReads() {
+        while (hasDeferredReads()) {
+            queuedReads.addFirst(deferredReads.removeLast());
+        }
     }
 
     private int getSubmittedCount() {
@@ -171,6 +188,8 @@ public final class AioBlockReader implements BlockReader, AutoCloseable {
             if (result == -SystemCall.EOPNOTSUPP && !submitted.mayBlock() && !read.isComplete()) {
                 read.file.disableNoWait();
                 queuedReads.addFirst(read);
+            } else if (result == -SystemCall.EAGAIN && !read.isComplete() && read.countRetry() <= MAX_RETRY_COUNT) {
+                deferredReads.addLast(read);
             } else {
                 read.file.checkRead(read.offset, read.length, result);
                 read.deliverBytes(submitted.buffer().asSlice(read.file.getSkippedBytes(read.offset), read.length));
@@ -215,7 +234,10 @@ public final class AioBlockReader implements BlockReader, AutoCloseable {
 
     @Override
     public void waitForReads() {
-        for (submitReads(); !queuedReads.isEmpty() || hasIncompleteSubmittedRead(); submitReads()) {
+        for (submitReads();
+                !queuedReads.isEmpty() || hasDeferredReads() || hasIncompleteSubmittedRead();
+                submitReads()) {
+            requeueDeferredReads();
             // One wake-up for the whole batch.
             completeReads(getSubmittedCount(), READ_TIMEOUT.toNanos() / 4);
             if (hasReads()) {
@@ -246,6 +268,7 @@ public final class AioBlockReader implements BlockReader, AutoCloseable {
                 failRead(submitted.read(), Failure.REFUSED, "the reader is closed");
             }
         }
+        requeueDeferredReads();
         submitReads();
         Thread.ofPlatform().name("aio-close").daemon().start(this::releaseResources);
     }

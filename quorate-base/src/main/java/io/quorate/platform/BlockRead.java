@@ -15,6 +15,7 @@ final class BlockRead {
     final long startNanos;
     private final BlockReader.Callback callback;
     private boolean isComplete;
+    private int retryCount;
 
     BlockRead(BlockFile file, long offset, int length, BlockReader.Callback callback, long startNanos) {
         this.file = file;
@@ -26,6 +27,11 @@ final class BlockRead {
 
     boolean isComplete() {
         return isComplete;
+    }
+
+    /** Returns the number of retries, including this one. */
+    int countRetry() {
+        return ++retryCount;
     }
 
     void checkRange() throws IOException {

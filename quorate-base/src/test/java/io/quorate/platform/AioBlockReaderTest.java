@@ -152,6 +152,32 @@ final class AioBlockReaderTest {
         assertThat(followers).hasSize(2).allSatisfy(read -> assertContent(read, 7, 10));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void retriesReadThatWouldBlockAFewTimes(boolean isObstacleRemoved) throws IOException {
+        try (RandomAccessFile written = new RandomAccessFile(path.toFile(), "rw");
+                BlockFile dirty = BlockFile.open(path)) {
+            // A direct read must wait for the writeback of a dirty page, as for a full device queue.
+            written.write(content, 0, 10);
+            RecordedRead read = new RecordedRead();
+            reader.startRead(dirty, 0, 10, read);
+            reader.submitReads();
+            reader.completeReads();
+            assumeTrue(reader.hasDeferredReads(), "the page is clean, or the file system has no RWF_NOWAIT");
+            assertThat(read.getCompletion()).isNotDone();
+
+            if (isObstacleRemoved) {
+                dirty.disableNoWait();
+            }
+            reader.waitForReads();
+            if (isObstacleRemoved || read.hasBytes()) {
+                assertContent(read, 0, 10);
+            } else {
+                assertThat(read.getFailure()).hasMessageEndingWith("errno=11");
+            }
+        }
+    }
+
     @Test
     void failsNewestReadsWhenQueueIsFull() {
         List<RecordedRead> accepted = startReads(SLOT_COUNT + AioBlockReader.MAX_QUEUED_READS);
