@@ -1,7 +1,8 @@
 # The cost of a cache miss
 
-**Decision: read rows with a point reader of our own, asynchronously, on the event loop.** In a prototype, a request cost 77 µs of CPU
-instead of 276, and a miss about 25 µs instead of 140. None of it is in the product yet. No RocksDB option gains CPU time by itself.
+**Decision: a disk-bound node reads rows and short ranges with a reader of our own, asynchronously, on the event loop.** A row costs one read of 4.4 KB. A miss costs 12 to 15 µs of CPU when reads arrive
+in batches, and more when each wakes its loop, against about 140 µs on a worker.
+No RocksDB option gains CPU time by itself. The reads themselves are in [asynchronous-reads.md](asynchronous-reads.md).
 
 ## Problem
 
@@ -14,7 +15,7 @@ thread, which blocks in one `pread` after another. The target is at most 25 µs 
 `ReadBenchmark` ([development.md](../docs/development.md#measure-cold-reads)) has 4.2 million rows in 1.2 GB, after 1.3 million writes of the main job's mix.
 The rows lie in six sorted runs: three files in level 0 (11 MB), and levels of 23, 84 and 879 MB. `by_customer` has five. Caches and memtables are scaled
 from 32 million rows and 2 GiB. Half of the keys are Zipf, and 10% of the requests are ranges of up to 10 rows, so a request returns 1.75 rows. Every result is checked.
-Today's path makes 1.67 disk reads a request, as it did in the group.
+The blocking path makes 1.67 disk reads a request, as it did in the group.
 
 Unless stated, there are 12,500 requests/s with Poisson arrivals on four event loops. The process had 8 of the 32 vCPUs of an otherwise idle virtual machine,
 with a virtio disk. Each variant ran three times for 1.5 s, in a fixed order. The host withheld CPU time during the second and third runs, so the latencies are from the first.
@@ -39,16 +40,16 @@ The point reader's CPU time for a miss depends on how many reads share a system 
 
 That is roughly 6.5 µs a read and 30 µs a submission. `fio` needs 8.5 µs of the machine for a read in batches of eight, so a saturated prototype is near the limit, and
 what remains is the cost of waking up. A replica at peak load needs 19,400 reads/s, which is a fifth to a quarter of a disk with 75,000 to 107,000. They cost 0.13 cores at
-the limit, 0.5 in the prototype, and 3.0 today.
+the limit, 0.5 in the prototype, and 3.0 on workers.
 
-## Options
+## The prototypes
 
 | Path | CPU a request, µs; three runs | A miss, µs | Reads a request | Bytes a read | Point p50/p99, µs | Range p50/p99, µs |
 |---|---|---|---|---|---|---|
-| **Today: a worker and a buffered `Get`** | 253; 276; 302 | 142 | 1.67 | 7,200 | 328/1,872 | 2,517/6,391 |
+| **Blocking: a worker and a buffered `Get`** | 253; 276; 302 | 142 | 1.67 | 7,200 | 328/1,872 | 2,517/6,391 |
 | Row cache hits stay on the loop | 237; 263; 278 | 134 | 1.68 | 7,200 | 335/851 | 2,530/4,366 |
-| Today with direct reads | 249; 261; 284 | 129 | 1.72 | 4,000 | 359/1,438 | 2,734/7,033 |
-| Today with aligned blocks | 251; 286; 228 | 129 | 1.64 | 3,900 | 329/746 | 2,439/3,820 |
+| Blocking with direct reads | 249; 261; 284 | 129 | 1.72 | 4,000 | 359/1,438 | 2,734/7,033 |
+| Blocking with aligned blocks | 251; 286; 228 | 129 | 1.64 | 3,900 | 329/746 | 2,439/3,820 |
 | (a) `MultiGet`, direct, one thread | 184; 220; 184 | | 1.50 | 4,400 | Completes 3,000/s | |
 | Two threads | 157; 140; 153 | | 1.51 | 4,400 | Completes 6,500/s | |
 | 16 threads | 227; 199; 229 | 124 | 1.52 | 4,400 | 482/6,184 | 2,818/10,112 |
@@ -67,7 +68,7 @@ Each of these changes one thing in (c):
 | **Linux AIO (`io_submit`) instead of `io_uring`** | **76; 74; 77** | 24 | 8,000 | 188/738 |
 | A pool of threads with `pread` | 149; 156; 188 | 77 | 8,000 | 232/654 |
 
-| Other loads | Today | (b) | (c) | (c), AIO | (c), threads |
+| Other loads | Blocking | (b) | (c) | (c), AIO | (c), threads |
 |---|---|---|---|---|---|
 | Saturated, 128 connections: thousand requests/s | 63; 45; 32 | 44; 30; 25 | 80; 56; 44 | 77; 43; 57 | 68; 40; 57 |
 | CPU a request then, µs | 116; 151; 187 | 78; 110; 124 | 22; 35; 37 | 28; 39; 33 | 88; 113; 106 |
@@ -110,7 +111,7 @@ Counts from tables of 300,000 rows. The rows do not compress, and index entries 
 
 | Blocks | Pages a row block | Last level of the rows, MB | Pages an index block | Index of the rows, KB |
 |---|---|---|---|---|
-| 4 KiB, as today | 1.97 | 65.1 | 1.77 | 281 |
+| 4 KiB, as in the product | 1.97 | 65.1 | 1.77 | 281 |
 | 8 KiB | 2.95 | 65.4 | 2.47 | 142 |
 | `block_align` | 1.00 | 68.0 | 1.00 | 298 |
 | `super_block_alignment_size=4096`, padding below 1 KiB | 1.005 | 67.4 | 1.33 | 281 |
@@ -118,7 +119,7 @@ Counts from tables of 300,000 rows. The rows do not compress, and index entries 
 | **With 4,088 bytes a block and padding below 512 bytes** | 1.000 | 67.2 | 1.62 | 277 |
 
 `block_align` refuses compression, which makes the secondary indexes a third larger. Super-block alignment keeps compression, and costs the rows 3%. It halves the bytes of a buffered read,
-but saved no measurable CPU time, and direct reads of whole sectors get nearly the same from today's files. **It is not enabled,** because disk space is scarcer than bandwidth. It may pay on
+but saved no measurable CPU time, and direct reads of whole sectors get nearly the same from unaligned files. **It is not enabled,** because disk space is scarcer than bandwidth. It may pay on
 devices with sectors of 4 KiB. `SstWriter` would then need the same padding, and tests that damage a byte at a fixed offset could hit padding.
 
 ### Filters, and the files that a read touches
@@ -130,69 +131,93 @@ devices with sectors of 4 KiB. `SstWriter` would then need the same padding, and
 | A range seek, with only index blocks in the block cache | 5.0, of which 2.05 have an entry | | 1.02; 9% from runs without an entry |
 | The same with row blocks in that cache too | | | 1.95; 22% |
 
-The upper levels' filters are essential: without them, today's path makes 1.37 reads for a point request instead of 0.80. The last level needs none. Keeping row blocks out of the block cache
-halves the reads of a seek. Seeks are then 7% of all reads, so prefix filters would save under 1%. SQL never consults the secondary indexes' whole-key filters, which are larger than those of the rows.
+The upper levels' filters are essential: without them, the blocking path makes 1.37 reads for a point request instead of 0.80. The last level needs none. Keeping row blocks out of the block cache
+halves the reads of a seek. Seeks are then 7% of all reads, so prefix filters would save under 1%.
 
-### Resident indexes
+SQL never consults the secondary indexes' whole-key filters. **They stay:** they are 2.1 MB of the 1,180 MB, no lookup loads them, and a column family is created before its role is
+known, so dropping them would cost an options file and its fsync for each index.
 
-| | Bytes a row, measured | 32 million rows | 3 billion rows |
-|---|---|---|---|
-| Index of the rows | 0.93 | 30 MB | 2.8 GB |
-| Filters of the rows' upper levels | 0.17 | 5.5 MB | 0.5 GB |
-| Index of `by_customer` | 0.11 | 3.6 MB | 0.3 GB |
+## The product's reader
 
-Today's path with a smaller block cache, and the same row cache:
+`ReadView.startLookup` and `startScan` search the row cache, then the keys of the unflushed writes, then the table files from the newest run. Whatever they cannot
+answer goes to RocksDB on a worker: failed and corrupt reads, shared keyspaces, blocks above 64 KiB, results above 256 KiB, and long runs of deleted entries. Only that read marks damage.
 
-| Block cache, scaled to 3 billion rows | 45 GB (as 2 GiB is to 32 million) | 6.4 GB | 2.9 GB | 0.44 GB (a node of 2 GiB) |
-|---|---|---|---|---|
-| Blocks read for a point request | 0.80 | 1.06 | 1.44 | 2.50 |
-| For a request of the mix | 1.70 | 2.50 | 3.56 | 5.14 |
+### Visibility
 
-At 3 billion rows, one read a row needs about 3.6 GB that data blocks cannot evict. With less, index partitions must be asynchronous misses too.
+The reader does not follow RocksDB's current files, and takes no lock. This rule is enough:
 
-## Visibility
+1. Find a sequence number F between two batches up to which everything is flushed, and **then** list the files. The list holds every write up to F, however old it gets.
+2. Apply records the key of each write before it publishes it. The newest such write above F and within the view decides: a deletion and an index entry at once, and a row from the memtable.
+3. Otherwise take the first version within the view, from the newest run to the oldest. A view older than the list held a snapshot while those files were written, so its versions are there.
+4. An ingestion invalidates the list. The next one is used only once F has passed the writes that the ingested files may have replaced.
 
-The reader does not have to follow RocksDB's current files, and needs no lock. This rule is enough:
+Recording costs apply time, so it starts with the first lookup, needs one flush, and ends a minute after the last. It covers every index, so that a new layout is ready at its cut-over.
 
-1. Read the flushed index F, and **then** list the files. The list holds every write up to F, however old it gets.
-2. Apply records each key before it publishes the write. A key that may have been written after F is left to RocksDB. The row cache usually has it.
-3. Otherwise take the first version at or below the view's sequence number, from the newest run to the oldest. A view older than the list held a snapshot while those files were written, so its versions are there.
+The plan was wrong in three places:
 
-`VisibilityCheck` of `beb1e7d1` compares this with RocksDB during writes, flushes and compactions, with up to 40 views of different ages and outdated lists. It covers neither ingests nor seeks. Three runs together:
+- **The flushed applied index is not F.** A flush can fall between the partitions of a batch, and a build's batches do not raise the index. It proves only the batches before its own.
+- **Bloom filters of the unflushed keys cannot serve ranges,** and RocksDB's memtable-only iterator hides deletions. The keys are therefore kept exactly, in skip lists inside a few `long[]`, which the collector neither traces nor copies.
+- **Indexes need not be resident.** Loading them whole would need a second path for a node with too little memory. Their partitions are asynchronous misses of one bounded cache instead, which new files fill on demand.
 
-| | Lookups | Wrong |
+`LookupPropertyTest` compares about 10,000 lookups and scans for each seed with RocksDB, during writes, flushes, compactions, ingestions, truncations and installed snapshots, with 24 views of different
+ages, outdated lists, reordered reads and injected faults. 200 seeds passed. `CutOverLookupTest` uses a real build. Each of these 22 mutations failed a test:
+
+| Step | Mutations |
+|---|---|
+| 1 | The flushed index covers its own batch; F advances without a listing; no flush at the start |
+| 2 | Unflushed keys ignored, their sequence numbers ignored, or flushed ones kept, each for rows and for scans; a write numbered too low; an overflow ignored |
+| 3 | Sequence numbers ignored; oldest run first; only one block searched, which was the timed prototype's bug; a descending scan that does not wait for the preceding block; an inclusive search of the restart points |
+| 4 | An ingested file's sequence number ignored; the list kept; no flush afterwards |
+| Damage | No checksum; a cache copy not validated; range deletions accepted |
+
+The last one survived at first: the test's file held nothing but the range deletion, and was refused for its empty index.
+
+### Each part's own gain
+
+Disk reads for a request, one change at a time. The lookup cache has 4.5 bytes a row.
+
+| | Point reads only | The mix |
 |---|---|---|
-| The rule | 717,437 | **0** |
-| Ignoring the sequence number | 717,437 | 64,169 |
-| Searching only the block that the index names | 717,437 | 6,276 |
-| Also answering for keys written after F | 182,563 | 51,565 |
+| **The product** | 0.77 | 1.54 |
+| Without the filters | 3.23 | 6.15 |
+| Without caching the data blocks of scans | 0.77 | 1.65 |
+| Caching the data blocks of rows too | 0.83 | 1.88 |
+| A plain FIFO cache, in which a hit does not renew a block | 0.78 | 1.53 |
 
-The timed prototype has the third row's bug, which its store without old snapshots hides: **the versions of one key can span blocks.** It also omits step 2, which is one more memory access.
+Renewal gained nothing in runs of 1.5 s, in which the ring hardly wraps. It stays, because scans would otherwise evict every index partition once for each turn.
 
-Other hazards, from reading the code:
+CPU time, from single runs on a loaded machine:
 
-- **Ingests and range deletions bypass step 2,** and the entries of an ingested file store sequence number 0. Use the reader only where the row cache is enabled, which has the same
-  condition, and take the number from the file's metadata. Leave shared keyspaces to RocksDB. A cut-over and an installed snapshot start with a new list.
-- **An open descriptor does not keep a file whole.** Obsolete files are truncated in steps ([store.md](store.md)), and can vanish between listing and opening, as they did three times above.
-  Yet it keeps the last step allocated, so replace the list after every flush and compaction, and close a descriptor only after its reads have completed.
-- **Damage.** After any error, short read or checksum mismatch, repeat the read through RocksDB on a worker. Only that read marks the store, as today. Verify the checksums of filters too, which the prototype does not:
-  a damaged filter returns an older row.
-- **A hung disk** now leaves reads pending instead of blocking threads, and `io_submit` can block when the device's queue is full. Bound the reads in flight, and give each a timeout. `TableFileStall` and `disk-faults.c` must reach the new reads.
-- **Direct reads bypass the page cache,** which today holds the data of a table that fits in memory. Use the reader only while the store is disk-bound, and detect the way back, because its own reads never hit that cache.
-- **The filters' hash** is a preview of XXH3 that only the C++ symbol `rocksdb::Hash64` exports. Without that symbol, keep today's path. Files of `SstWriter` have no filter, format version 5, and sometimes one index block.
+| | CPU a request, µs | A miss, µs | Reads a request | Bytes a read | Point p50/p99, µs | Range p50/p99, µs |
+|---|---|---|---|---|---|---|
+| A worker, 12,500 requests/s | 244 | 135 | 1.43 | 7,900 | 267/654 | 1,877/3,093 |
+| Lookups, the same load on four loops | 109 | 38 | 1.52 | 4,400 | 198/1,289 | 777/2,579 |
+| Lookups, one saturated loop | 22 to 27 | 12 to 15 | 1.52 | 4,400 | | |
 
-## Recommended design
+Unflushed keys, which this benchmark lacks, on a loaded machine with 300,000 in each of two keyspaces: 0.85 µs to record one, 0.25 µs to rule out a row, and 15 to 19 µs to seek in 12 lists.
+At peak load that is about 0.05 cores for apply and 0.02 for a replica's seeks. Recording only the indexes that are read, and a filter of key prefixes for each list, were not tried.
 
-No format changes, so it needs no group version. The three parts meet in two interfaces, which come first: `BlockReader`, with a fake that completes reads in any order and injects errors, and
-`ReadView.startLookup(keyspace, key, reader)`, which returns a row, an absence, a pending read, or "use RocksDB".
+### Too little memory
 
-| Part | Classes | Done when |
-|---|---|---|
-| **1. Asynchronous reads** | New in `platform`: `BlockReader`, with one instance for each event loop. Build Linux AIO first, since it is as fast and allowed in more places; `io_uring` is optional. It submits once for each iteration of the loop, without a delay, reads whole sectors, and signals an eventfd in the loop's `epoll` set. `SqlEventLoops` owns it. Where it or direct reads are refused, today's path remains. Then memory: `NodeMemory` and `StoreOptions` give the page cache's share to the row cache and the resident indexes. | Errors, short reads, a full queue and closing with pending reads are tested; the fault injectors reach it. |
-| **2. The point reader** | New in `store.sst`: a resident index and filter outside the heap, and a block search, sharing the decoding of `SstFile`, `SstIndex` and `LevelCursor`. New in `store`: the file list of a `Keyspace`, replaced from RocksDB's flush and compaction events, and Bloom filters of unflushed keys, one for each flush interval, fed by `Database.cacheRowWrites`. `StoreVersion.readThroughCache` calls it, and fills the row cache but no block cache. | A seeded differential test like `VisibilityCheck`, with ingests, cut-overs, truncated files and damage; `ReadBenchmark` has the new path. |
-| **3. Statements** | `IndexScan`, `TableLayout.readIndexedRow` and `RowLocker` throw `Suspension.waitFor` on a pending read. The statement keeps its view and the rows that it has fetched, so that the next attempt makes progress whatever the row cache does. A locking read fetches before it locks, and under the lock uses that row only if the key was not written since. `IndexScan` collects the primary keys up to the limit, and fetches them together. The move of every statement to a worker goes; `DiskReadDetector` selects the reader instead. | The SQL tests pass with a reader that suspends every lookup; `KILL`, timeouts and memory accounts cover a pending read. |
+Indexes take 0.93 bytes a row, the rows' filters 0.17 and the index of `by_customer` 0.11. Disk reads for a point request, and in brackets for the mix:
 
-At first a seek uses RocksDB's cache-only iterator, and moves to a worker if that fails. The 77 µs include asynchronous seeks, so expect an estimated 10 µs more, plus the second attempt of a statement.
-Seeks follow with the same rule on key prefixes. RocksDB's memtable-only iterator cannot replace that rule, because it hides deletions.
+| Lookup cache, bytes a row | 4.5 | 2 | 1.25 | 0.5 | 0.04 |
+|---|---|---|---|---|---|
+| At 3 billion rows | 13.5 GB | 6 GB | 3.8 GB | 1.5 GB | 128 MB |
+| The roots of indexes and filters in the cache | 0.76 (1.58) | 0.76 (1.75) | 0.88 (2.34) | 1.56 (3.73) | 5.58 (12.2) |
+| **The roots resident, a 300th of the index** | 0.77 (1.55) | 0.76 (1.76) | 0.87 (2.24) | 1.38 (3.21) | 3.34 (6.92) |
 
-Not measured: unique checks, warm caches after a cut-over, the cost of a second attempt, Netty's handling of a foreign eventfd, and any real NVMe device.
+No lookup needed a worker at any size. RocksDB read 1.06, 1.44 and 2.50 blocks with block caches of 6.4, 2.9 and 0.44 GB. These are scale models; no store of that size was run.
+
+### In a group
+
+Five local nodes of 1 GiB, 2 million rows, a tenth of the peak load, `--cold`, on a loaded machine: under 1% of the statements that missed moved to a worker once the reader was active, which took 2 to 3 s.
+Direct reads rose by about a quarter for 2 s after the cut-over, while the new index partitions were read. The bursts of failed reads were first blamed on obsolete files, which RocksDB truncates up to
+20 ms before the next listing. They were refusals by a full device queue: 164 of 182. Pinning the listed files was therefore not built.
+
+### Dependencies
+
+The filters' hash is a preview of XXH3 that only the C++ symbol `rocksdb::Hash64` exports; without it, lookups search only RocksDB's caches. Files of `SstWriter` have no filter, so their data blocks
+are cached unless they are in the oldest run. The reader opens each table file a second time, within a quarter of the limit of open files.
+
+Not measured: a real NVMe device, and the listing of tens of thousands of files, which holds RocksDB's mutex.

@@ -30,5 +30,17 @@ Only the first is built.
 | A second entry for each unique key, without the primary key, so that the check is a point read | A new store format and more writes. RocksDB's own filters then apply, persist across failovers and live in the block cache. |
 
 It needs no new format. A budget of 16 GiB gives the filters 2.3 GiB, enough for 4.6 billion keys; a budget below 4 GiB keeps the old
-limit. The memory is freed at a step-down, and a freed filter reports every key as possibly present. No index of that size was run. At the
-scan's pace, a new primary of 3 billion keys would seek for more than an hour before its filter is complete, which only the last option avoids.
+limit. The memory is freed at a step-down, and a freed filter reports every key as possibly present. No index of that size was run.
+
+## The time until a new primary has its filter
+
+The scan started after one seek for every 100 keys, and used a RocksDB iterator, which also filled the caches. At 4,500 inserts/s and 3 billion keys, that was
+110 minutes of waiting and more than an hour of scanning, by calculation.
+
+| Change | Gain |
+|---|---|
+| Read the table files directly, and the memtables without their deletions, since a filter may have extra keys | 80 ns a key instead of 390 to 520 (4 million keys, loaded machine, without the filter's own cost) |
+| While the store is disk-bound, start after one seek for every 2,000 keys | 6 minutes of waiting instead of 110; 4 s instead of 71 at 32 million keys |
+
+The scan sleeps three quarters of the time, so 3 billion keys still take about half an hour. Until then, and for each false positive, a new key costs an
+[asynchronous seek](cold-reads.md). Only filters that persist would avoid that: the last option above, or a file of unique prefixes beside each table file. Neither is built.
