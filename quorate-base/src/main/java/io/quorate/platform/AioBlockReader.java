@@ -17,10 +17,7 @@ public final class AioBlockReader implements BlockReader, AutoCloseable {
     public static final Duration READ_TIMEOUT = Duration.ofSeconds(1);
 
     /** The reads that may wait for a slot. A disk completes them well within the timeout. */
-    static final int MAX_QUEUED_READS = 4096;
-
-    /** Before Linux 5.13, a range that is in the page cache is refused like a full device queue, and stays so. */
-    private static final int MAX_RETRY_COUNT = 4;
+    static final int MAX_QUEUED_READS = 16_384;
 
     /** Covers a block of the tables at any alignment. Longer reads allocate their buffers. */
     private static final int SLOT_BYTES = 16 << 10;
@@ -29,18 +26,15 @@ public final class AioBlockReader implements BlockReader, AutoCloseable {
 
     /** The kernel may write to {@code buffer} until it reports the read, even after a timeout. */
     private record SubmittedRead(
-            BlockRead read, MemorySegment buffer, @Nullable NativeMemory allocation, boolean mayBlock) {}
+            BlockRead read, MemorySegment buffer, @Nullable NativeMemory allocation) {}
 
     private final AioContext context;
-    private final boolean isNonblocking;
+    private final boolean isOnEventLoop;
     private final LongSupplier nanoClock;
     private final NativeMemory slotMemory;
     private final @Nullable SubmittedRead[] submittedReads;
     private final int[] batchSlots;
     private final ArrayDeque<BlockRead> queuedReads = new ArrayDeque<>();
-
-    /** The reads whose submission would have blocked. */
-    private final ArrayDeque<BlockRead> deferredReads = new ArrayDeque<>();
 
     /** A stack, so that few buffers become resident. */
     private final int[] freeSlots;
@@ -51,7 +45,7 @@ public final class AioBlockReader implements BlockReader, AutoCloseable {
 
     AioBlockReader(int slotCount, int eventDescriptor, LongSupplier nanoClock) throws IOException {
         context = new AioContext(slotCount, eventDescriptor);
-        isNonblocking = eventDescriptor != AioContext.NO_EVENT_DESCRIPTOR;
+        isOnEventLoop = eventDescriptor != AioContext.NO_EVENT_DESCRIPTOR;
         this.nanoClock = nanoClock;
         slotMemory = new NativeMemory((long) slotCount * SLOT_BYTES, FileAccess.ALIGNMENT_BYTES);
         submittedReads = new SubmittedRead[slotCount];
@@ -79,18 +73,7 @@ public final class AioBlockReader implements BlockReader, AutoCloseable {
 
     /** Returns whether a read is queued or the kernel has one, which includes those that have timed out. */
     public boolean hasReads() {
-        return !queuedReads.isEmpty() || hasDeferredReads() || (!isClosed && getSubmittedCount() > 0);
-    }
-
-    /** Returns whether the device's queue was full. The owner then calls {@link #requeueDeferredReads} soon. */
-    public boolean hasDeferredReads() {
-        return !deferredReads.isEmpty();
-    }
-
-    public void requeueDeferredReads() {
-        while (hasDeferredReads()) {
-            queuedReads.addFirst(deferredReads.removeLast());
-        }
+        return !queuedReads.isEmpty() || (!isClosed && getSubmittedCount() > 0);
     }
 
     private int getSubmittedCount() {
@@ -104,7 +87,7 @@ public final class AioBlockReader implements BlockReader, AutoCloseable {
                 failRead(queuedReads.removeFirst(), Failure.REFUSED, "the reader is closed");
             } else if (!submitBatch()) {
                 // A blocked thread has only its own reads, which it does not give up.
-                if (!isNonblocking || queuedReads.size() <= MAX_QUEUED_READS) {
+                if (!isOnEventLoop || queuedReads.size() <= MAX_QUEUED_READS) {
                     return;
                 }
                 failRead(queuedReads.removeLast(), Failure.QUEUE_FULL, MAX_QUEUED_READS + " reads are queued");
@@ -145,7 +128,7 @@ public final class AioBlockReader implements BlockReader, AutoCloseable {
     private int prepareRead(BlockRead read) throws IOException {
         read.checkRange();
         BlockFile file = read.file;
-        if (isNonblocking && !file.isDirect()) {
+        if (isOnEventLoop && !file.isDirect()) {
             throw read.createFailure("the file system has no direct reads");
         }
         int descriptor = file.retainDescriptor();
@@ -160,9 +143,8 @@ public final class AioBlockReader implements BlockReader, AutoCloseable {
             buffer = allocation.getSegment();
             allocatedBytes += length;
         }
-        boolean mayBlock = !isNonblocking || !file.supportsNoWait();
-        submittedReads[slot] = new SubmittedRead(read, buffer, allocation, mayBlock);
-        context.prepareRead(slot, descriptor, read.offset - file.getSkippedBytes(read.offset), buffer, mayBlock);
+        submittedReads[slot] = new SubmittedRead(read, buffer, allocation);
+        context.prepareRead(slot, descriptor, read.offset - file.getSkippedBytes(read.offset), buffer);
         return slot;
     }
 
@@ -185,15 +167,8 @@ public final class AioBlockReader implements BlockReader, AutoCloseable {
         BlockRead read = submitted.read();
         BlockReadStatistics.addLatency(nanoClock.getAsLong() - read.startNanos);
         try {
-            if (result == -SystemCall.EOPNOTSUPP && !submitted.mayBlock() && !read.isComplete()) {
-                read.file.disableNoWait();
-                queuedReads.addFirst(read);
-            } else if (result == -SystemCall.EAGAIN && !read.isComplete() && read.countRetry() <= MAX_RETRY_COUNT) {
-                deferredReads.addLast(read);
-            } else {
-                read.file.checkRead(read.offset, read.length, result);
-                read.deliverBytes(submitted.buffer().asSlice(read.file.getSkippedBytes(read.offset), read.length));
-            }
+            read.file.checkRead(read.offset, read.length, result);
+            read.deliverBytes(submitted.buffer().asSlice(read.file.getSkippedBytes(read.offset), read.length));
         } catch (IOException e) {
             read.deliverFailure(result == -SystemCall.EAGAIN ? Failure.QUEUE_FULL : Failure.IO_ERROR, e);
         } finally {
@@ -234,10 +209,7 @@ public final class AioBlockReader implements BlockReader, AutoCloseable {
 
     @Override
     public void waitForReads() {
-        for (submitReads();
-                !queuedReads.isEmpty() || hasDeferredReads() || hasIncompleteSubmittedRead();
-                submitReads()) {
-            requeueDeferredReads();
+        for (submitReads(); !queuedReads.isEmpty() || hasIncompleteSubmittedRead(); submitReads()) {
             // One wake-up for the whole batch.
             completeReads(getSubmittedCount(), READ_TIMEOUT.toNanos() / 4);
             if (hasReads()) {
@@ -268,7 +240,6 @@ public final class AioBlockReader implements BlockReader, AutoCloseable {
                 failRead(submitted.read(), Failure.REFUSED, "the reader is closed");
             }
         }
-        requeueDeferredReads();
         submitReads();
         Thread.ofPlatform().name("aio-close").daemon().start(this::releaseResources);
     }

@@ -13,14 +13,12 @@ final class AioContext implements AutoCloseable {
     // struct iocb. Its opcode stays 0, which is IOCB_CMD_PREAD.
     private static final long REQUEST_BYTES = 64;
     private static final int REQUEST_DATA = 0;
-    private static final int REQUEST_READ_FLAGS = 12;
     private static final int REQUEST_DESCRIPTOR = 20;
     private static final int REQUEST_BUFFER = 24;
     private static final int REQUEST_LENGTH = 32;
     private static final int REQUEST_OFFSET = 40;
     private static final int REQUEST_FLAGS = 56;
     private static final int REQUEST_EVENT_DESCRIPTOR = 60;
-    private static final int RWF_NOWAIT = 8;
     private static final int IOCB_FLAG_RESFD = 1;
 
     // struct io_event
@@ -63,17 +61,16 @@ final class AioContext implements AutoCloseable {
         }
     }
 
-    /** Unless {@code mayBlock}, the read fails with EAGAIN where its submission would wait, as for a full device queue. */
-    void prepareRead(int slot, int descriptor, long offset, MemorySegment buffer, boolean mayBlock) {
+    /** The read lacks {@code RWF_NOWAIT}, with which a kernel may refuse far more than a full device queue explains. */
+    void prepareRead(int slot, int descriptor, long offset, MemorySegment buffer) {
         long request = REQUEST_BYTES * slot;
-        requests.set(JAVA_INT, request + REQUEST_READ_FLAGS, mayBlock ? 0 : RWF_NOWAIT);
         requests.set(JAVA_INT, request + REQUEST_DESCRIPTOR, descriptor);
         requests.set(JAVA_LONG, request + REQUEST_BUFFER, buffer.address());
         requests.set(JAVA_LONG, request + REQUEST_LENGTH, buffer.byteSize());
         requests.set(JAVA_LONG, request + REQUEST_OFFSET, offset);
     }
 
-    /** Returns how many of {@code slots[start..end)} the kernel accepted, or the negated errno for the first. */
+    /** Returns how many of {@code slots[start..end)} the kernel accepted, or the negated errno for the first. Blocks while the device's queue is full. */
     int submitReads(int[] slots, int start, int end) {
         for (int i = start; i < end; i++) {
             batch.setAtIndex(JAVA_LONG, i - start, requests.address() + REQUEST_BYTES * slots[i]);

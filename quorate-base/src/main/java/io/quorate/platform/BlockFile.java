@@ -37,7 +37,6 @@ public final class BlockFile implements AutoCloseable {
     private final boolean isDirect;
     private final AtomicInteger referenceCount = new AtomicInteger(1);
     private final AtomicBoolean isClosed = new AtomicBoolean();
-    private volatile boolean supportsNoWait = true;
 
     private BlockFile(Path path, int descriptor, boolean hasDirectFlag, MemorySegment status) {
         this.path = path;
@@ -107,15 +106,6 @@ public final class BlockFile implements AutoCloseable {
             AlignedBuffers.releaseBuffer(buffer);
             releaseDescriptor();
         }
-    }
-
-    /** Returns false once the file system or the device has refused {@code RWF_NOWAIT}. */
-    boolean supportsNoWait() {
-        return supportsNoWait;
-    }
-
-    void disableNoWait() {
-        supportsNoWait = false;
     }
 
     /** Returns the bytes between the start of the sector and {@code offset}. */

@@ -15,7 +15,6 @@ final class BlockRead {
     final long startNanos;
     private final BlockReader.Callback callback;
     private boolean isComplete;
-    private int retryCount;
 
     BlockRead(BlockFile file, long offset, int length, BlockReader.Callback callback, long startNanos) {
         this.file = file;
@@ -27,11 +26,6 @@ final class BlockRead {
 
     boolean isComplete() {
         return isComplete;
-    }
-
-    /** Returns the number of retries, including this one. */
-    int countRetry() {
-        return ++retryCount;
     }
 
     void checkRange() throws IOException {

@@ -10,7 +10,7 @@ public final class BlockReadStatistics {
         /** An error of the device or the file system, or a short read. */
         IO_ERROR,
         TIMEOUT,
-        /** The reader's queue or the device's was full. */
+        /** The reader's queue was full, or the kernel lacked resources. */
         QUEUE_FULL,
         /** The read was not attempted: its file or reader was closed, or does not support it. */
         REFUSED

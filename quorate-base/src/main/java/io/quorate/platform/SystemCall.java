@@ -27,7 +27,6 @@ enum SystemCall {
     static final int EAGAIN = 11;
     static final int EINVAL = 22;
     static final int ENOSYS = 38;
-    static final int EOPNOTSUPP = 95;
 
     static final boolean IS_AARCH64 = "aarch64".equals(System.getProperty("os.arch"));
     private static final boolean IS_SUPPORTED = "Linux".equals(System.getProperty("os.name"))

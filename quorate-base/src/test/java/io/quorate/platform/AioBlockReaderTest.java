@@ -49,8 +49,6 @@ final class AioBlockReaderTest {
         completions = new EventDescriptor();
         reader = new AioBlockReader(SLOT_COUNT, completions.getNumber(), () -> nowNanos);
         assumeTrue(file.isDirect(), "the file system has no direct reads");
-        // Other tests may fill the device's queue, which would fail a read.
-        file.disableNoWait();
     }
 
     @AfterEach
@@ -152,30 +150,16 @@ final class AioBlockReaderTest {
         assertThat(followers).hasSize(2).allSatisfy(read -> assertContent(read, 7, 10));
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void retriesReadThatWouldBlockAFewTimes(boolean isObstacleRemoved) throws IOException {
-        try (RandomAccessFile written = new RandomAccessFile(path.toFile(), "rw");
-                BlockFile dirty = BlockFile.open(path)) {
-            // A direct read must wait for the writeback of a dirty page, as for a full device queue.
+    @Test
+    void readsRangeThatIsDirtyInPageCache() throws IOException {
+        content[0]++;
+        try (RandomAccessFile written = new RandomAccessFile(path.toFile(), "rw")) {
             written.write(content, 0, 10);
-            RecordedRead read = new RecordedRead();
-            reader.startRead(dirty, 0, 10, read);
-            reader.submitReads();
-            reader.completeReads();
-            assumeTrue(reader.hasDeferredReads(), "the page is clean, or the file system has no RWF_NOWAIT");
-            assertThat(read.getCompletion()).isNotDone();
-
-            if (isObstacleRemoved) {
-                dirty.disableNoWait();
-            }
-            reader.waitForReads();
-            if (isObstacleRemoved || read.hasBytes()) {
-                assertContent(read, 0, 10);
-            } else {
-                assertThat(read.getFailure()).hasMessageEndingWith("errno=11");
-            }
         }
+        RecordedRead read = startRead(reader, 0, 10);
+        reader.waitForReads();
+
+        assertContent(read, 0, 10);
     }
 
     @Test
@@ -184,7 +168,7 @@ final class AioBlockReaderTest {
         RecordedRead excess = startRead(reader, 0, 10);
         reader.submitReads();
 
-        assertThat(excess.getFailure()).hasMessageEndingWith("4096 reads are queued");
+        assertThat(excess.getFailure()).hasMessageEndingWith("16384 reads are queued");
         reader.waitForReads();
         accepted.forEach(read -> assertContent(read, 0, 10));
     }

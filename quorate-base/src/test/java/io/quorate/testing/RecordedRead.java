@@ -35,10 +35,6 @@ public final class RecordedRead implements BlockReader.Callback {
         return completion;
     }
 
-    public boolean hasBytes() {
-        return outcomes.getFirst() instanceof byte[];
-    }
-
     public byte[] getBytes() {
         assertThat(outcomes).singleElement().isInstanceOf(byte[].class);
         return (byte[]) outcomes.getFirst();

@@ -22,7 +22,6 @@ import org.slf4j.LoggerFactory;
 final class EventLoopBlockReader implements BlockReader {
     private static final Logger LOG = LoggerFactory.getLogger(EventLoopBlockReader.class);
     private static final Duration EXPIRY_INTERVAL = AioBlockReader.READ_TIMEOUT.dividedBy(4);
-    private static final Duration RETRY_DELAY = Duration.ofMillis(1);
     private static final Duration REOPEN_DELAY = Duration.ofMinutes(1);
 
     private final EventLoop loop;
@@ -33,7 +32,6 @@ final class EventLoopBlockReader implements BlockReader {
     private @Nullable IOException refusal;
     private boolean isRefusalLogged;
     private boolean isExpiryScheduled;
-    private boolean isRetryScheduled;
 
     EventLoopBlockReader(EventLoop loop, IoHandler ioHandler, int slotCount) {
         this.loop = loop;
@@ -93,21 +91,10 @@ final class EventLoopBlockReader implements BlockReader {
         }
         if (reader != null && reader.hasReads()) {
             reader.submitReads();
-            if (reader.hasDeferredReads() && !isRetryScheduled) {
-                isRetryScheduled = true;
-                schedule(this::retryReads, RETRY_DELAY);
-            }
             if (!isExpiryScheduled) {
                 isExpiryScheduled = true;
                 schedule(this::expireReads, EXPIRY_INTERVAL);
             }
-        }
-    }
-
-    private void retryReads() {
-        isRetryScheduled = false;
-        if (reader != null) {
-            reader.requeueDeferredReads();
         }
     }
 

@@ -58,15 +58,12 @@ final class EventLoopBlockReaderTest {
         return read;
     }
 
-    /** Starts each read in the callback of the previous one, and repeats one that met a full device queue. */
+    /** Starts each read in the callback of the previous one. */
     private CompletableFuture<RecordedRead> readRepeatedly(EventLoop loop, int remainingCount) {
         RecordedRead read = startRead();
         return read.getCompletion().thenCompose(thread -> {
             assertThat(loop.inEventLoop(thread)).isTrue();
-            if (!read.hasBytes()) {
-                assertThat(read.getFailure()).hasMessageEndingWith("errno=11");
-                return readRepeatedly(loop, remainingCount);
-            }
+            assertThat(read.getBytes()).isEqualTo(CONTENT);
             return remainingCount == 1
                     ? CompletableFuture.completedFuture(read)
                     : readRepeatedly(loop, remainingCount - 1);
