@@ -52,9 +52,13 @@ public final class Migrations {
 
     /** Returns the only migration of the table that may run: the unfinished one that was submitted first. */
     public Optional<Migration> findQueueHead(long tableId) {
-        return unfinished.stream()
-                .filter(migration -> migration.spec().tableId() == tableId)
-                .findFirst();
+        // Every write calls this, and a stream cost 1% of the primary's event loops.
+        for (Migration migration : unfinished) {
+            if (migration.spec().tableId() == tableId) {
+                return Optional.of(migration);
+            }
+        }
+        return Optional.empty();
     }
 
     public boolean isQueueHead(Migration migration) {

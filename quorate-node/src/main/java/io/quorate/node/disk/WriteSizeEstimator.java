@@ -24,7 +24,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -34,14 +33,14 @@ import org.jspecify.annotations.Nullable;
  * running build. That can be a hundred times the size of the entry. Thread-safe.
  */
 public final class WriteSizeEstimator {
-    /** Bounds the meters of dropped tables. */
-    private static final int MAX_IDLE_METER_COUNT = 1024;
+    /** Bounds each thread's meters, those of dropped tables included. */
+    private static final int MAX_METER_COUNT = 128;
 
     private final Supplier<Catalog> catalog;
     private final LongFunction<Optional<Migration>> queueHeadFinder;
 
-    /** By table id. A thread removes a meter while it uses it. */
-    private final Map<Long, TableMeter> idleMeters = new ConcurrentHashMap<>();
+    /** By table id. */
+    private final ThreadLocal<Map<Long, TableMeter>> threadMeters = ThreadLocal.withInitial(HashMap::new);
 
     /** {@code queueHeadFinder} returns the oldest unfinished migration of a table id. */
     public WriteSizeEstimator(Supplier<Catalog> catalog, LongFunction<Optional<Migration>> queueHeadFinder) {
@@ -56,38 +55,39 @@ public final class WriteSizeEstimator {
         SessionResult.readOptional(reader);
         List<TableHeader> headers = reader.readList(() -> TableHeader.read(reader));
         Catalog current = catalog.get();
-        Map<Long, TableMeter> meters = new HashMap<>(2);
-        for (TableHeader header : headers) {
+        TableMeter[] meters = new TableMeter[headers.size()];
+        for (int number = 0; number < meters.length; number++) {
+            TableHeader header = headers.get(number);
             if (!header.isCurrent(current)) {
                 return 0;
             }
-            meters.computeIfAbsent(header.tableId(), id -> takeMeter(requireNonNull(current.findTable(id))));
+            meters[number] = getMeter(requireNonNull(current.findTable(header.tableId())));
         }
         long byteCount = 0;
         while (reader.hasRemaining()) {
-            TableMeter meter =
-                    requireNonNull(meters.get(headers.get(reader.readVarInt()).tableId()));
+            TableMeter meter = meters[reader.readVarInt()];
             byteCount += meter.measureChange(RowChange.read(reader));
         }
-        if (idleMeters.size() >= MAX_IDLE_METER_COUNT) {
-            idleMeters.clear();
-        }
-        idleMeters.putAll(meters);
         return byteCount;
     }
 
-    private TableMeter takeMeter(TableDefinition table) {
+    private TableMeter getMeter(TableDefinition table) {
         Migration migration = queueHeadFinder.apply(table.id()).orElse(null);
         MigrationPlan plan =
                 migration != null && migration.stage() instanceof Stage.Running running ? running.plan() : null;
-        TableMeter meter = idleMeters.remove(table.id());
-        if (meter != null && meter.table.equals(table) && Objects.equals(meter.plan, plan)) {
-            return meter;
+        Map<Long, TableMeter> meters = threadMeters.get();
+        TableMeter meter = meters.get(table.id());
+        if (meter == null || !meter.table.equals(table) || !Objects.equals(meter.plan, plan)) {
+            if (meters.size() >= MAX_METER_COUNT) {
+                meters.clear();
+            }
+            meter = new TableMeter(
+                    table,
+                    plan,
+                    migration == null ? ZoneOffset.UTC : migration.spec().zone());
+            meters.put(table.id(), meter);
         }
-        return new TableMeter(
-                table,
-                plan,
-                migration == null ? ZoneOffset.UTC : migration.spec().zone());
+        return meter;
     }
 
     /** Measures the changes of one layout, and of the build that {@code plan} describes. Not thread-safe. */

@@ -121,6 +121,10 @@ public final class ExecutionControl {
         cancel();
     }
 
+    public boolean isCancelled() {
+        return cancelled;
+    }
+
     public boolean isKilled() {
         return killed;
     }

@@ -175,7 +175,7 @@ final class StatementRunner {
                 reads.beginAttempt();
             }
             // A ROLLBACK cannot be refused. Before the first attempt, the kind of the statement is unknown.
-            if ((wasSuspended || retryCount > 0) && findRole() != TransactionRole.ROLLS_BACK) {
+            if ((wasSuspended || retryCount > 0) && control.isCancelled() && findRole() != TransactionRole.ROLLS_BACK) {
                 control.checkCancellation();
             }
             execution = new Execution(
