@@ -10,6 +10,7 @@ import io.quorate.store.catalog.CatalogTransition.TableLayout;
 import io.quorate.store.payload.Ancestor;
 import io.quorate.store.payload.StoreException;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.function.Function;
@@ -18,11 +19,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a reader of committed entries needs besides their payloads: which ones apply rejected, how they changed the
  * catalog, and the definitions of their rows. It covers the entries above {@link #getStartIndex} up to the index of its
- * read view, is the same on every node, and is valid until that view is closed.
+ * read view, is the same on every node, and is valid until that view is closed. Not thread-safe.
  */
 public final class LogHistory {
+    /** The keys of this many consecutive indexes share a prefix. Few entries have a record, so one scan replaces many reads. */
+    private static final int BLOCK_SIZE = 1000;
+
     private final StoreVersion version;
     private final long startIndex;
+    private long cachedBlock;
+    private Map<String, byte[]> cachedRecords = Map.of();
 
     LogHistory(StoreVersion version) {
         this.version = version;
@@ -53,7 +59,18 @@ public final class LogHistory {
             throw new IllegalArgumentException("cannot read the history of log index=%d: it covers indexes %d to %d"
                     .formatted(index, startIndex + 1, version.appliedIndex));
         }
-        return version.readMetadata(HistoryKeys.getEntryKey(index));
+        long block = index / BLOCK_SIZE;
+        if (block == 0) {
+            return version.readMetadata(HistoryKeys.getEntryKey(index));
+        }
+        if (block != cachedBlock) {
+            cachedRecords = version.listMetadata(HistoryKeys.getEntryKey(block));
+            cachedBlock = block;
+        }
+        return cachedRecords.isEmpty()
+                ? null
+                : cachedRecords.get(
+                        Long.toString(index).substring(Long.toString(block).length()));
     }
 
     /** Returns the definition of a layout that a covered transition, or a covered write that was not rejected, names. */

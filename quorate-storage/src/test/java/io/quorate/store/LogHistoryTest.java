@@ -14,8 +14,11 @@ import io.quorate.store.check.RangeQuery;
 import io.quorate.store.payload.RetentionHold;
 import io.quorate.store.payload.WriteEntryBuilder;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -155,6 +158,27 @@ class LogHistoryTest {
             assertThat(readHistory(LogHistory::getStartIndex)).isEqualTo(20);
             assertThat(digestMetadata(replica)).isEqualTo(digestMetadata(fixture.getStore()));
         }
+    }
+
+    @Test
+    void findsTheRecordOfEachIndexAmongKeysWithTheSamePrefix() {
+        fixture.applyPayload(GroupVersion.V4.encodeEntry());
+        Set<Long> rejectedIndexes = Set.of(10L, 100L, 999L, 1000L, 1001L, 1999L, 10_000L, 10_010L);
+        Applier applier = fixture.getStore().getApplier();
+        for (long index = 3; index <= 11_000; index++) {
+            if (rejectedIndexes.contains(index)) {
+                rejectWrites(fixture.getStore(), 1);
+            } else {
+                applier.apply(index, GroupVersion.V4.encodeEntry());
+            }
+        }
+        applier.writeBatch();
+
+        List<Long> found = readHistory(history -> LongStream.rangeClosed(2, 11_000)
+                .filter(history::isRejected)
+                .boxed()
+                .toList());
+        assertThat(found).containsExactlyInAnyOrderElementsOf(rejectedIndexes);
     }
 
     @Test

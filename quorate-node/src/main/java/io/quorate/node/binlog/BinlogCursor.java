@@ -43,6 +43,7 @@ final class BinlogCursor {
     private final long groupId;
     private final ChangeReader reader;
     private final Listener listener;
+    private final PacketWriter body = new PacketWriter();
     private final TransactionEncoder encoder = new TransactionEncoder(this::writeEvent);
 
     private BinlogFile file;
@@ -154,7 +155,7 @@ final class BinlogCursor {
         UUID source = GtidNumbering.toSource(requireNonNull(numbering).findGroupId(change.index()));
         long number = ++lastNumber;
         listener.onTransactionStart(source, number, change);
-        PacketWriter body = new PacketWriter().writeByte(isStatement ? MAY_HAVE_STATEMENTS_FLAG : 0);
+        body.writeByte(isStatement ? MAY_HAVE_STATEMENTS_FLAG : 0);
         GtidCodec.writeSource(source, body);
         body.writeInteger(number, Long.BYTES)
                 .writeByte(LOGICAL_CLOCK_TYPE)

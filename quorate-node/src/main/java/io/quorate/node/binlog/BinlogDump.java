@@ -234,7 +234,9 @@ final class BinlogDump implements BinlogCursor.Listener {
 
     private void flushPackets() {
         if (out.getLength() > 0) {
+            int byteCount = out.getLength();
             target.sendPackets(out.drainBytes());
+            out.ensureCapacity(Math.min(byteCount, SEND_BYTES) * 5 / 4);
             lastSendNanos = System.nanoTime();
         }
     }

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 public interface DumpTarget {
     boolean isOpen();
 
-    /** Returns once {@code packets} have entered the socket, or throws {@code SqlException} if it is closed. */
+    /** Waits until the previous packets have entered the socket and starts to send {@code packets}, or throws {@code SqlException} if it is closed. */
     void sendPackets(byte[] packets);
 
     /**

@@ -40,6 +40,10 @@ record Event(Type type, int flags, Origin origin, byte[] body) {
         this(type, 0, origin, body.drainBytes());
     }
 
+    Event withOrigin(Origin newOrigin) {
+        return new Event(type, flags, newOrigin, body);
+    }
+
     int getSizeBytes() {
         return HEADER_BYTES + body.length + CHECKSUM_BYTES;
     }

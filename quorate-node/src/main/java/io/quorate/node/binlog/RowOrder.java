@@ -47,8 +47,8 @@ final class RowOrder {
     static void visitRows(
             RowChanges changes, Function<RowChanges.Table, TableEncoder> encoders, Consumer<RowChanges.Row> output) {
         boolean mayConflict = !changes.isSequential()
-                && changes.getTables().stream().map(encoders).anyMatch(TableEncoder::hasUniqueSecondaryIndex)
-                && changes.hasSeveralRows();
+                && changes.hasSeveralRows()
+                && changes.getTables().stream().map(encoders).anyMatch(TableEncoder::hasUniqueSecondaryIndex);
         RowOrder order = mayConflict ? new RowOrder(changes, encoders, output) : null;
         if (order == null || order.releasedKeys.length == 0) {
             changes.visitRows((row, _) -> output.accept(row));

@@ -18,10 +18,14 @@ final class TransactionEncoder {
     private static final int STATEMENT_END_FLAG = 1;
     private static final int NO_FOREIGN_KEY_CHECKS_FLAG = 2;
 
+    private static final Event.Origin NO_ORIGIN = new Event.Origin(0, 0);
+    private static final Event BEGIN = Query.BEGIN.createEvent(NO_ORIGIN);
+    private static final Event COMMIT = Query.COMMIT.createEvent(NO_ORIGIN);
+
     private final Consumer<Event> output;
     private final Map<CatalogTransition.TableLayout, TableEncoder> encoders = new HashMap<>();
     private final PacketWriter rowEvent = new PacketWriter();
-    private Event.Origin origin = new Event.Origin(0, 0);
+    private Event.Origin origin = NO_ORIGIN;
     private Event.Type rowEventType = Event.Type.WRITE_ROWS;
 
     /** The table of {@link #rowEvent}. Each run of rows of one table is a statement. */
@@ -34,12 +38,12 @@ final class TransactionEncoder {
     /** Writes a transaction without rows if {@code changes} is null or has none that clients see. */
     void writeRows(@Nullable RowChanges changes, long logIndex, Event.Origin commit) {
         origin = commit;
-        output.accept(Query.BEGIN.createEvent(origin));
+        output.accept(BEGIN.withOrigin(origin));
         if (changes != null) {
             RowOrder.visitRows(changes, this::getEncoder, this::writeRow);
         }
         if (currentLayout == null) {
-            output.accept(Query.COMMIT.createEvent(origin));
+            output.accept(COMMIT.withOrigin(origin));
         } else {
             endRowEvent(STATEMENT_END_FLAG);
             currentLayout = null;

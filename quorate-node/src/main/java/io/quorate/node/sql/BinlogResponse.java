@@ -1,6 +1,7 @@
 package io.quorate.node.sql;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.quorate.base.ErrorCode;
 import io.quorate.base.SqlException;
 import io.quorate.node.binlog.DumpTarget;
@@ -8,7 +9,19 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Passes a stream of the binary log to the client of one session, or to its router. */
-record BinlogResponse(ResponseWriter response, ResponseTarget target, Channel channel) implements DumpTarget {
+final class BinlogResponse implements DumpTarget {
+    private final ResponseWriter response;
+    private final ResponseTarget target;
+    private final Channel channel;
+    private ChannelFuture lastWrite;
+
+    BinlogResponse(ResponseWriter response, ResponseTarget target, Channel channel) {
+        this.response = response;
+        this.target = target;
+        this.channel = channel;
+        lastWrite = channel.newSucceededFuture();
+    }
+
     @Override
     public boolean isOpen() {
         return channel.isActive();
@@ -17,11 +30,12 @@ record BinlogResponse(ResponseWriter response, ResponseTarget target, Channel ch
     @Override
     public void sendPackets(byte[] packets) {
         for (int offset = 0; offset < packets.length; offset += ResponseWriter.PART_BYTES) {
-            byte[] part =
-                    Arrays.copyOfRange(packets, offset, Math.min(packets.length, offset + ResponseWriter.PART_BYTES));
-            if (!target.sendPart(part, offset == 0).awaitUninterruptibly().isSuccess()) {
+            if (!lastWrite.awaitUninterruptibly().isSuccess()) {
                 throw ResponseWriter.createClosedError();
             }
+            int end = Math.min(packets.length, offset + ResponseWriter.PART_BYTES);
+            lastWrite = target.sendPart(
+                    end - offset == packets.length ? packets : Arrays.copyOfRange(packets, offset, end), offset == 0);
         }
     }
 
