@@ -29,11 +29,11 @@ final class DebeziumConsumer implements AutoCloseable {
     private final Map<String, Map<String, Map<String, String>>> tables = new TreeMap<>();
 
     private final List<String> statements = new ArrayList<>();
-    private final CompletableFuture<String> completion = new CompletableFuture<>();
-    private final DebeziumEngine<ChangeEvent<SourceRecord, SourceRecord>> engine;
+    private final Properties properties = new Properties();
+    private CompletableFuture<String> completion;
+    private DebeziumEngine<ChangeEvent<SourceRecord, SourceRecord>> engine;
 
     DebeziumConsumer(Address address, String user, String password, Path directory, Map<String, String> options) {
-        Properties properties = new Properties();
         properties.putAll(Map.of(
                 "name", "shop",
                 "topic.prefix", "quorate",
@@ -59,10 +59,17 @@ final class DebeziumConsumer implements AutoCloseable {
                 "database.include.list",
                 "shop"));
         properties.putAll(options);
+        startEngine();
+    }
+
+    /** Continues from the stored offsets, if there are any. */
+    void startEngine() {
+        CompletableFuture<String> outcome = new CompletableFuture<>();
+        completion = outcome;
         engine = DebeziumEngine.create(Connect.class)
                 .using(properties)
                 .notifying(event -> applyRecord(event.value()))
-                .using((_, message, error) -> completion.complete(message + ": " + error))
+                .using((_, message, error) -> outcome.complete(message + ": " + error))
                 .build();
         Thread.ofPlatform().name("debezium").daemon().start(engine);
     }

@@ -8,6 +8,7 @@ import io.quorate.testing.ClusterFixture;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -47,8 +48,11 @@ class DebeziumIT {
                 consumer.waitForRows("markers", 2);
                 workload.changeSchemaAndKillPrimaries();
             }
+            consumer.close();
             CLUSTER.executeSql("g1", "INSERT INTO shop.markers VALUES (3)");
-            consumer.waitForRows("markers", 3);
+            consumer.startEngine();
+            assertParsesEveryClause(consumer);
+            assertThat(consumer.copyRows("markers")).hasSize(3);
             consumer.close();
 
             try (Connection connection = CLUSTER.connectToPrimary("g1");
@@ -64,9 +68,25 @@ class DebeziumIT {
                 }
             }
             assertThat(consumer.listStatements())
-                    .filteredOn(statement -> statement.startsWith("ALTER TABLE"))
+                    .filteredOn(statement -> statement.startsWith("ALTER TABLE") && !statement.contains("`clauses`"))
                     .hasSize(5);
         }
+    }
+
+    private static void assertParsesEveryClause(DebeziumConsumer consumer) throws SQLException {
+        CLUSTER.executeSql(
+                "g1",
+                "USE shop",
+                "ALTER DATABASE shop COLLATE utf8mb4_bin",
+                "CREATE TABLE clauses (id INT PRIMARY KEY, a INT, b VARCHAR(9), n INT, KEY k (a), CONSTRAINT c CHECK (n > 0) NOT ENFORCED)",
+                "ALTER TABLE clauses CHANGE a b INT, CHANGE b c VARCHAR(9), ADD a INT DEFAULT 5 FIRST",
+                "ALTER TABLE clauses ALTER INDEX k INVISIBLE, DROP CHECK c, ADD CHECK (n > 1), COMMENT 'it''s', CHARSET latin1",
+                "ALTER TABLE clauses DROP PRIMARY KEY, ADD PRIMARY KEY (id, b), DROP KEY k, ADD g INT AS (n + 1), ADD t DATETIME(3) ON UPDATE NOW(3)",
+                "ALTER TABLE clauses MODIFY id INT AUTO_INCREMENT, AUTO_INCREMENT = 9, RENAME TO renamed",
+                "INSERT INTO renamed (b, c, n) VALUES (2, 'é', 3)");
+        consumer.waitForRows("renamed", 1);
+        assertThat(consumer.copyRows("renamed").values())
+                .containsExactly(Map.of("id", "9", "a", "5", "b", "2", "c", "é", "n", "3", "g", "4", "t", "NULL"));
     }
 
     /** A migration sends no rows, so a row that has not changed since still has the earlier form of the migrated columns. */

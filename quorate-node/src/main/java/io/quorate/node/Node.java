@@ -257,6 +257,7 @@ public final class Node implements AutoCloseable {
                 "move keyspaces", KEYSPACE_MOVE_INTERVAL, new KeyspaceMover(store, applyLoop)::runRound));
         migrations.start();
         resources.register(imports);
+        resources.register(binaryLog).start();
         startSqlListener(engine, accounts, identity, routes);
         startAdminServer(
                 routes, checks, createAdminDependencies(checks, migrations, disk, imports, identity, eventReplicator));

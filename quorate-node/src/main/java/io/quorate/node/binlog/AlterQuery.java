@@ -24,7 +24,9 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -129,24 +131,44 @@ final class AlterQuery {
                 clauses.add("DROP COLUMN " + quoteIdentifier(column.name()));
             }
         }
+        Map<String, Column> changesByOldName = new LinkedHashMap<>();
+        List<String> placements = new ArrayList<>();
         int lastUnmovedPosition = -1;
         String placement = " FIRST";
         for (Column column : target.declaredColumns()) {
             int position = findDeclaredPosition(source, column.id());
-            String definition = formatColumn(column);
             if (position < 0) {
-                clauses.add("ADD COLUMN " + definition + placement);
+                placements.add("ADD COLUMN " + formatColumn(column) + placement);
             } else {
                 Column previous = source.columns().get(position);
-                boolean isMoved = position < lastUnmovedPosition;
-                lastUnmovedPosition = Math.max(lastUnmovedPosition, position);
-                if (isMoved || !definition.equals(formatColumn(previous))) {
-                    clauses.add("CHANGE COLUMN " + quoteIdentifier(previous.name()) + " " + definition
-                            + (isMoved ? placement : ""));
+                if (position < lastUnmovedPosition) {
+                    placements.add(formatChange(previous.name(), column) + placement);
+                } else if (!formatColumn(column).equals(formatColumn(previous))) {
+                    changesByOldName.put(previous.name(), column);
                 }
+                lastUnmovedPosition = Math.max(lastUnmovedPosition, position);
             }
             placement = " AFTER " + quoteIdentifier(column.name());
         }
+        addChangeClauses(changesByOldName);
+        clauses.addAll(placements);
+    }
+
+    /** Debezium applies the clauses one by one, so a name is released before another column takes it. */
+    private void addChangeClauses(Map<String, Column> changesByOldName) {
+        while (!changesByOldName.isEmpty()) {
+            String oldName = changesByOldName.entrySet().stream()
+                    .filter(change -> change.getValue().name().equals(change.getKey())
+                            || !changesByOldName.containsKey(change.getValue().name()))
+                    .map(Map.Entry::getKey)
+                    .findFirst()
+                    .orElse(changesByOldName.keySet().iterator().next());
+            clauses.add(formatChange(oldName, requireNonNull(changesByOldName.remove(oldName))));
+        }
+    }
+
+    private String formatChange(String oldName, Column column) {
+        return "CHANGE COLUMN " + quoteIdentifier(oldName) + " " + formatColumn(column);
     }
 
     /** Names the collation, whatever the table's default is. */

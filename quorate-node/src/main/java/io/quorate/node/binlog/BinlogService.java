@@ -1,6 +1,8 @@
 package io.quorate.node.binlog;
 
+import io.quorate.base.Deadline;
 import io.quorate.base.ErrorCode;
+import io.quorate.base.PeriodicTask;
 import io.quorate.base.SqlException;
 import io.quorate.mysql.PacketWriter;
 import io.quorate.replication.DurableState;
@@ -29,7 +31,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The binary log of one node: its streams, its state and its retention. Thread-safe. */
-public final class BinlogService implements BinaryLog {
+public final class BinlogService implements BinaryLog, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(BinlogService.class);
 
     /** Each stream has a thread and a few MiB. */
@@ -37,6 +39,9 @@ public final class BinlogService implements BinaryLog {
 
     /** The free space, in reserves, that the binary log leaves beyond what the log of absent members does. */
     private static final int EXTRA_RESERVE_COUNT = 2;
+
+    private static final Duration EXPIRY_INTERVAL = Duration.ofSeconds(10);
+    private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(2);
 
     private final BinlogSource source;
     private final Duration retention;
@@ -47,11 +52,39 @@ public final class BinlogService implements BinaryLog {
     /** A group id under which this process has seen the entries of the store, or {@link DurableState#NO_GROUP}. */
     private volatile long knownGroupId;
 
+    /** The last index that is older than the retention period. */
+    private volatile long expiredIndex;
+
+    private @Nullable PeriodicTask expiryTask;
+
     public BinlogService(BinlogSource source, Duration retention) {
         this.source = source;
         this.retention = retention;
         positions = new PositionFinder(source);
         knownGroupId = source.groupId().getAsLong();
+    }
+
+    public void start() {
+        expiryTask = PeriodicTask.start("expire the binary log", EXPIRY_INTERVAL, this::updateExpiredIndex);
+    }
+
+    /** Has its own thread, so that a damaged or stalled table file cannot stop the disk policy. */
+    void updateExpiredIndex() {
+        long expiryMicros =
+                ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now().minus(retention));
+        BinlogFile file = readHistory(history ->
+                history.getBinlogIndex().findFileBefore(candidate -> candidate.startTimeMicros() > expiryMicros));
+        expiredIndex = file == null ? 0 : file.firstIndex() - 1;
+    }
+
+    /** Waits for the streams, which end with their connections and must not read a closed store. */
+    @Override
+    public void close() {
+        if (expiryTask != null) {
+            expiryTask.close();
+        }
+        Deadline.after(SHUTDOWN_TIMEOUT)
+                .waitUntil(() -> streamPermits.availablePermits() == MAX_STREAM_COUNT, Duration.ofMillis(5));
     }
 
     /** Starts a stream for a client that may read the log, or throws {@code SqlException}. Does not block. */
@@ -108,23 +141,18 @@ public final class BinlogService implements BinaryLog {
      * compaction or a write, so the log shrinks ahead of them.
      */
     public Optional<LogHold> createHold(DiskUsage usage) {
-        if (retention.isZero() || findContents().isEmpty()) {
-            return Optional.empty();
-        }
         // An empty node learns its group id later, and this is called regularly.
         if (knownGroupId == DurableState.NO_GROUP) {
             knownGroupId = source.groupId().getAsLong();
         }
-        long expiryMicros =
-                ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now().minus(retention));
-        BinlogFile file = readHistory(history ->
-                history.getBinlogIndex().findFileBefore(candidate -> candidate.startTimeMicros() > expiryMicros));
+        if (retention.isZero() || findContents().isEmpty()) {
+            return Optional.empty();
+        }
         FileSystemSpace space = usage.getLogSpace();
         long spareBytes =
                 space.getBytesAbove(FileSystemSpace.Threshold.RETENTION) - EXTRA_RESERVE_COUNT * space.reserveBytes();
-        return Optional.of(new LogHold(
-                file == null ? 0 : file.firstIndex() - 1,
-                Math.clamp(usage.log().getSizeBytes() + spareBytes, 0, usage.maxLogBytes())));
+        return Optional.of(
+                new LogHold(expiredIndex, Math.clamp(usage.log().getSizeBytes() + spareBytes, 0, usage.maxLogBytes())));
     }
 
     @Override

@@ -51,9 +51,11 @@ class BinlogRetentionTest {
     }
 
     private Optional<LogHold> createHold(int retentionHours, long freeBytes) {
-        return new BinlogService(
-                        new BinlogSource(fixture.getStore(), null, null, () -> 1), Duration.ofHours(retentionHours))
-                .createHold(new DiskUsage(new FileSystemSpace(freeBytes, RESERVE_BYTES), null, LOG, 0, MAX_LOG_BYTES));
+        BinlogService service = new BinlogService(
+                new BinlogSource(fixture.getStore(), null, null, () -> 1), Duration.ofHours(retentionHours));
+        service.updateExpiredIndex();
+        return service.createHold(
+                new DiskUsage(new FileSystemSpace(freeBytes, RESERVE_BYTES), null, LOG, 0, MAX_LOG_BYTES));
     }
 
     /** Applies an entry, and starts the next file. Returns the index of the entry. */
