@@ -36,6 +36,9 @@ public final class WriteSizeEstimator {
     /** Bounds each thread's meters, those of dropped tables included. */
     private static final int MAX_METER_COUNT = 128;
 
+    /** A meter refers to the last rows that it has measured, so larger entries use meters that no thread keeps. */
+    private static final int MAX_RETAINED_PAYLOAD_BYTES = 8 << 10;
+
     private final Supplier<Catalog> catalog;
     private final LongFunction<Optional<Migration>> queueHeadFinder;
 
@@ -55,13 +58,15 @@ public final class WriteSizeEstimator {
         SessionResult.readOptional(reader);
         List<TableHeader> headers = reader.readList(() -> TableHeader.read(reader));
         Catalog current = catalog.get();
+        Map<Long, TableMeter> reusableMeters =
+                writePayload.length <= MAX_RETAINED_PAYLOAD_BYTES ? threadMeters.get() : new HashMap<>();
         TableMeter[] meters = new TableMeter[headers.size()];
         for (int number = 0; number < meters.length; number++) {
             TableHeader header = headers.get(number);
             if (!header.isCurrent(current)) {
                 return 0;
             }
-            meters[number] = getMeter(requireNonNull(current.findTable(header.tableId())));
+            meters[number] = getMeter(requireNonNull(current.findTable(header.tableId())), reusableMeters);
         }
         long byteCount = 0;
         while (reader.hasRemaining()) {
@@ -71,11 +76,10 @@ public final class WriteSizeEstimator {
         return byteCount;
     }
 
-    private TableMeter getMeter(TableDefinition table) {
+    private TableMeter getMeter(TableDefinition table, Map<Long, TableMeter> meters) {
         Migration migration = queueHeadFinder.apply(table.id()).orElse(null);
         MigrationPlan plan =
                 migration != null && migration.stage() instanceof Stage.Running running ? running.plan() : null;
-        Map<Long, TableMeter> meters = threadMeters.get();
         TableMeter meter = meters.get(table.id());
         if (meter == null || !meter.table.equals(table) || !Objects.equals(meter.plan, plan)) {
             if (meters.size() >= MAX_METER_COUNT) {
