@@ -10,14 +10,22 @@ final class ActiveLoopCount {
     /** With one loop, a slow statement would delay every client. */
     private static final int MIN_COUNT = 2;
 
-    private static final double GROWTH_UTILIZATION = 0.8;
+    /** Longer than a garbage collection and its backlog, which more loops would not shorten. */
+    static final long SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     /** The demand on a saturated loop is unknown, so all loops become active. */
-    private static final double SATURATED_UTILIZATION = 0.95;
+    private static final double SATURATED_UTILIZATION = 0.98;
 
-    /** The highest mean utilization that a decrease of the count may cause. It excludes the wait for a processor after a wake-up. */
-    private static final double TARGET_UTILIZATION = 0.5;
+    /** The mean of the active loops over at least {@link #GROWTH_INTERVAL_NANOS}. */
+    private static final double GROWTH_UTILIZATION = 0.85;
 
+    /**
+     * The highest mean utilization that a decrease of the count may predict. The result is nearer 0.7, because a statement
+     * costs less on a busier loop.
+     */
+    private static final double TARGET_UTILIZATION = 0.8;
+
+    private static final long GROWTH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long SHRINK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private final int maxCount;
@@ -42,7 +50,8 @@ final class ActiveLoopCount {
         intervalBusyNanos += busyNanos;
         if (utilization >= SATURATED_UTILIZATION) {
             startInterval(maxCount, nowNanos);
-        } else if (utilization >= GROWTH_UTILIZATION && intervalNanos >= sampleNanos) {
+        } else if (intervalNanos >= GROWTH_INTERVAL_NANOS
+                && intervalBusyNanos >= GROWTH_UTILIZATION * count * intervalNanos) {
             startInterval(Math.min(count + 1, maxCount), nowNanos);
         } else if (intervalNanos >= SHRINK_INTERVAL_NANOS) {
             int requiredCount = (int) Math.ceil(intervalBusyNanos / (TARGET_UTILIZATION * intervalNanos));

@@ -5,7 +5,6 @@ import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerContext;
 import io.netty.channel.IoRegistration;
 import io.quorate.platform.EventLoopReaders;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -14,8 +13,6 @@ import org.jspecify.annotations.Nullable;
  * blocking reads and preemption count too. Confined to that loop, except for {@link #wakeup}.
  */
 final class MeteredIoHandler implements IoHandler {
-    private static final long SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
-
     private final class MeteredContext implements IoHandlerContext {
         private final IoHandlerContext context;
 
@@ -78,7 +75,7 @@ final class MeteredIoHandler implements IoHandler {
         }
         long startNanos = System.nanoTime();
         long sampleNanos = startNanos - sampleStartNanos;
-        if (sampleNanos >= SAMPLE_NANOS) {
+        if (sampleNanos >= ActiveLoopCount.SAMPLE_NANOS) {
             activeLoops.recordSample(sampleNanos - idleNanos, sampleNanos, startNanos);
             sampleStartNanos = startNanos;
             idleNanos = 0;

@@ -5,14 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 
 class ActiveLoopCountTest {
-    private static final long SAMPLE_NANOS = 25_000_000;
+    private static final long SAMPLE_NANOS = ActiveLoopCount.SAMPLE_NANOS;
 
     private final ActiveLoopCount activeLoops = new ActiveLoopCount(8, 0);
     private long nowNanos;
 
     @Test
     void shrinksToTheLoadAndKeepsTwoLoops() {
-        assertThat(runLoad(1.4, 200)).isEqualTo(3);
+        assertThat(runLoad(2.2, 200)).isEqualTo(3);
         assertThat(runLoad(0.01, 200)).isEqualTo(2);
     }
 
@@ -20,8 +20,18 @@ class ActiveLoopCountTest {
     void growsOneLoopAtATimeUnderRisingLoad() {
         runLoad(0.5, 200);
 
-        assertThat(runLoad(1.8, 2)).isEqualTo(3);
+        assertThat(runLoad(1.8, 6)).isEqualTo(3);
         assertThat(runLoad(1.8, 200)).isEqualTo(3);
+    }
+
+    @Test
+    void keepsCountDuringShortBursts() {
+        assertThat(runLoad(1.4, 200)).isEqualTo(2);
+
+        for (int burst = 0; burst < 50; burst++) {
+            assertThat(runLoad(1.9, 1)).isEqualTo(2);
+            assertThat(runLoad(1.4, 6)).isEqualTo(2);
+        }
     }
 
     @Test
