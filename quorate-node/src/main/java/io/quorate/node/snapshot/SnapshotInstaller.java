@@ -1,5 +1,6 @@
 package io.quorate.node.snapshot;
 
+import io.quorate.base.Deadline;
 import io.quorate.base.OperationException;
 import io.quorate.migration.ExportedFiles;
 import io.quorate.node.peer.RequestChannel;
@@ -36,6 +37,7 @@ import org.slf4j.LoggerFactory;
 public final class SnapshotInstaller implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SnapshotInstaller.class);
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
+    private static final Duration SPACE_RETRY_INTERVAL = Duration.ofSeconds(15);
     private static final int REPAIR_ROUND_COUNT = 3;
 
     /** How long after a start an interrupted transfer is kept for a request that continues it. */
@@ -168,12 +170,36 @@ public final class SnapshotInstaller implements AutoCloseable {
             if (!tryInstallFromAny(
                     eligibleSources, () -> requirement.minimumIndex(), this::isFinished, isCatchUpPermitted)) {
                 LockSupport.parkNanos(RETRY_INTERVAL.toNanos());
+                waitForSpace();
             }
         }
         isWithheld = false;
         if (!executor.isShutdown()) {
             endTransfer();
         }
+    }
+
+    /**
+     * Every attempt makes a source flush and pin its tables, so a snapshot that does not fit is asked for only when
+     * there is space, or now and then because the tables may have shrunk.
+     */
+    private void waitForSpace() {
+        if (!lacksSpace()) {
+            return;
+        }
+        // A checkpoint from which no file has arrived saves no work.
+        if (directory.findPartialTransfer().filter(transfer -> transfer.byteCount() > 0).isEmpty()) {
+            lastErrors.keySet().forEach(this::releaseCheckpoint);
+        }
+        Deadline deadline = Deadline.after(SPACE_RETRY_INTERVAL);
+        while (lacksSpace() && !isFinished() && !deadline.isExpired() && isCatchUpPermitted.getAsBoolean()) {
+            deadline.sleepAtMost(RETRY_INTERVAL);
+            lastProgressNanos = System.nanoTime();
+        }
+    }
+
+    private boolean lacksSpace() {
+        return remainingBytes > Math.max(0, availableBytes);
     }
 
     private long getStalledMillis() {

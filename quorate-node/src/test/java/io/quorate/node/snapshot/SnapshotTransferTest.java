@@ -244,6 +244,7 @@ class SnapshotTransferTest {
             assertThat(installer.isSnapshotPending()).isTrue();
             assertThat(Directories.listRecursively(directory.resolve("incoming")))
                     .allMatch(Files::isDirectory);
+            waitUntil("the source has released its checkpoint", () -> directory.resolve("outgoing").toFile().list().length == 0);
 
             installer.setAvailableBytes(Long.MAX_VALUE);
 
