@@ -43,6 +43,9 @@ public record StoreOptions(
     /** Twice what the filters may use of the heap. */
     private static final long MIN_KEY_FILTER_BYTES = 128L << 20;
 
+    /** With fewer, the files of a bulk load wait behind other compactions to be moved (journal/compaction-cost.md). */
+    private static final int BACKGROUND_THREAD_COUNT = 7;
+
     public static final StoreOptions SMALL = new StoreOptions(2L << 20, 16L << 20, 16L << 20, 2, 0);
 
     /** The sizes of files and levels follow the memtables, or level 0 would fill up during one compaction. */
@@ -77,7 +80,7 @@ public record StoreOptions(
                 rowCacheBytes,
                 Math.max(Math.min(blockBytes, MIN_BLOCK_CACHE_BYTES), blockBytes - LOOKUP_SHARE_BYTES),
                 writeBufferBytes,
-                4,
+                BACKGROUND_THREAD_COUNT,
                 writeBufferBytes / 4,
                 writeBufferBytes / 4,
                 writeBufferBytes,
