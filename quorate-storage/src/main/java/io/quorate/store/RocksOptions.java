@@ -178,6 +178,10 @@ final class RocksOptions implements AutoCloseable {
         return new ColumnFamilyDescriptor(name.toString().getBytes(UTF_8), getKeyspaceOptions(openKeyspaceCount));
     }
 
+    long getBaseLevelBytes() {
+        return keyspaceOptions.maxBytesForLevelBase();
+    }
+
     boolean opensFilesLazily() {
         return databaseOptions.maxOpenFiles() > 0;
     }

@@ -21,6 +21,7 @@ import io.quorate.replication.budget.FileSystemSpace.Threshold;
 import io.quorate.replication.budget.LogHold;
 import io.quorate.replication.budget.StorageReport;
 import io.quorate.store.CompactionLimiter;
+import io.quorate.store.IndexLevelSizer;
 import io.quorate.store.Store;
 import io.quorate.store.TombstoneCompactor;
 import java.time.Duration;
@@ -61,6 +62,7 @@ public final class DiskManager implements AutoCloseable {
     private final DiskPolicy policy;
     private final TombstoneCompactor compactor;
     private final CompactionLimiter limiter;
+    private final IndexLevelSizer levelSizer;
     private final TableDiskProbe probe;
     private final Map<NodeId, StorageReport> receivedReports = new ConcurrentHashMap<>();
     private final List<PeriodicTask> tasks = new ArrayList<>();
@@ -74,6 +76,7 @@ public final class DiskManager implements AutoCloseable {
         policy = new DiskPolicy(driver.getReplica().getNodeId());
         compactor = new TombstoneCompactor(store);
         limiter = new CompactionLimiter(store, meter::measureCompactionSpace);
+        levelSizer = new IndexLevelSizer(store);
         probe = new TableDiskProbe(store);
         driver.setDiskStallCheck(probe::isStalled);
         consumers
@@ -89,6 +92,7 @@ public final class DiskManager implements AutoCloseable {
         tasks.add(PeriodicTask.start("divide the disk", DECISION_INTERVAL, this::runPolicy));
         tasks.add(PeriodicTask.start("maintain the storage", DECISION_INTERVAL, driver::maintainStorage));
         tasks.add(PeriodicTask.start("compact deleted rows", COMPACTION_INTERVAL, this::compactDeletedRows));
+        tasks.add(PeriodicTask.start("resize the levels", COMPACTION_INTERVAL, this::resizeLevels));
         tasks.add(PeriodicTask.start("limit the compactions", DECISION_INTERVAL, this::limitCompactions));
         tasks.add(PeriodicTask.start("reserve space for flushes", DECISION_INTERVAL, this::reserveFlushSpace));
         tasks.add(PeriodicTask.start("probe the disk of the tables", PROBE_INTERVAL, probe::readBlock));
@@ -167,6 +171,15 @@ public final class DiskManager implements AutoCloseable {
         if (measurement != null) {
             long maxBytes = measurement.usage().tableSpace().reserveBytes() / FLUSH_SPACE_DIVISOR;
             store.reserveFlushSpace(driver.isLogWaitingForSpace() ? 0 : maxBytes);
+        }
+    }
+
+    private void resizeLevels() {
+        Measurement measurement = latest;
+        if (measurement != null
+                && !measurement.usage().tableSpace().isBelow(Threshold.BUILD_PROGRESS)
+                && !store.isDamaged()) {
+            levelSizer.resizeLevels();
         }
     }
 

@@ -188,7 +188,10 @@ public final class SnapshotInstaller implements AutoCloseable {
             return;
         }
         // A checkpoint from which no file has arrived saves no work.
-        if (directory.findPartialTransfer().filter(transfer -> transfer.byteCount() > 0).isEmpty()) {
+        if (directory
+                .findPartialTransfer()
+                .filter(transfer -> transfer.byteCount() > 0)
+                .isEmpty()) {
             lastErrors.keySet().forEach(this::releaseCheckpoint);
         }
         Deadline deadline = Deadline.after(SPACE_RETRY_INTERVAL);

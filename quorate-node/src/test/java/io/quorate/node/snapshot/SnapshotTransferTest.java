@@ -244,7 +244,9 @@ class SnapshotTransferTest {
             assertThat(installer.isSnapshotPending()).isTrue();
             assertThat(Directories.listRecursively(directory.resolve("incoming")))
                     .allMatch(Files::isDirectory);
-            waitUntil("the source has released its checkpoint", () -> directory.resolve("outgoing").toFile().list().length == 0);
+            waitUntil(
+                    "the source has released its checkpoint",
+                    () -> directory.resolve("outgoing").toFile().list().length == 0);
 
             installer.setAvailableBytes(Long.MAX_VALUE);
 
