@@ -10,7 +10,6 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.SymbolLookup;
 import java.lang.invoke.MethodHandle;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDB;
 
@@ -28,11 +27,7 @@ public final class Xxh3 {
         if (length < MIN_NATIVE_BYTES || NATIVE_FUNCTION == null) {
             return JAVA_HASHER.hashBytesToLong(array, offset, length);
         }
-        Objects.checkFromIndexSize(offset, length, array.length);
-        // Rows start at offset 0, and a slice is a second object that the compiler does not remove.
-        MemorySegment bytes = offset == 0
-                ? MemorySegment.ofArray(array)
-                : MemorySegment.ofArray(array).asSlice(offset);
+        MemorySegment bytes = MemorySegment.ofArray(array).asSlice(offset, length);
         try {
             return (long) NATIVE_FUNCTION.invokeExact(bytes, (long) length);
         } catch (Throwable e) {
