@@ -48,7 +48,7 @@ final class BuildPipeline {
         environment.throttle().setFileAccess(context.selectFileAccess());
         Directories.deleteRecursively(context.getLinkDirectory());
         Files.createDirectory(context.getLinkDirectory());
-        ResultMerger merger = new ResultMerger(context, unmergedResults, isSourceFinal);
+        ResultMerger merger = new ResultMerger(context, unmergedResults, this::hasReachedCutOver);
         recoverTasks(merger);
         InitialSource initialSource = InitialSource.measureOnce(context);
         try (ConflictMonitor conflictMonitor = new ConflictMonitor(context, merger::isCurrent);

@@ -78,9 +78,6 @@ final class ResultMerger {
     /** Once apply has reached the cut-over, no later entry changes the source. */
     private long getReplayedIndex() {
         return isSourceFinal.getAsBoolean()
-                        || environment
-                                .store()
-                                .hasStagedWrites(environment.plan().source().id())
                 ? Long.MAX_VALUE
                 : environment.store().getAppliedIndex();
     }

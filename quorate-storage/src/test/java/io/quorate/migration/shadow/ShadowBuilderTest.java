@@ -130,18 +130,16 @@ class ShadowBuilderTest {
 
     @Test
     void copiesButVerifiesNothingBeforeReplayHasReachedItsRecordedTasks() {
-        node.getStore().flush();
         BuildLimits limits = new BuildLimits(1 << 10, 1 << 10, 1 << 10, 100, 10, 10, 10, Long.MAX_VALUE);
-        throttle.setControls(true, 0, false);
-        node.openBuilder(scenario.plan, limits, throttle, () -> {});
-        waitForPhase(Phase.BACKFILL);
-        node.getStore().flush();
+        openPausedBuilder(scenario.plan, limits);
         for (int id = 0; id < ROW_COUNT; id += 9) {
             writeChange(encodeRow(id, id), id % 2 == 0 ? null : encodeRow(id + ROW_COUNT, -id));
         }
         throttle.setControls(false, 200, false);
         scenario.waitUntil(() -> node.getBuilder().getProgress().copiedRowCount() > 0);
+        long appliedIndex = node.getStore().getAppliedIndex();
         node.crashAndReopenStore();
+        assertThat(node.getStore().getAppliedIndex()).isLessThan(appliedIndex);
 
         node.openBuilderWithoutReplay(scenario.plan, limits, new Throttle(new Pacer(2)), () -> {});
         waitForPhase(Phase.VERIFY);
@@ -153,6 +151,33 @@ class ShadowBuilderTest {
             return node.confirmReady();
         });
         assertThat(countShadowRows()).isEqualTo(ROW_COUNT - Math.ceilDiv(ROW_COUNT, 18));
+    }
+
+    @Test
+    void acceptsReplayedInsertThatTheFilesOfAWidenedKeyAlreadyHave() throws InterruptedException {
+        TableDefinition target = scenario.plan.target();
+        ShadowPlan plan = new ShadowPlan(
+                1,
+                node.getSource(),
+                target.withColumns(List.of(
+                        Column.of(0, "id", ColumnType.BIGINT, false),
+                        target.columns().getLast())),
+                scenario.plan.zone(),
+                scenario.plan.valueCheck(),
+                scenario.plan.conversionVersion());
+        openPausedBuilder(plan, BuildLimits.createDefault(2));
+        writeChange(null, encodeRow(5000, 5000));
+        throttle.setControls(false, 200_000, false);
+        scenario.waitUntil(node::confirmReady);
+        node.crashAndReopenStore();
+
+        node.openBuilderWithoutReplay(plan, BuildLimits.createDefault(2), new Throttle(new Pacer(2)), () -> {});
+        // A build that did not wait for the replay would switch its ranges to direct writes meanwhile.
+        Thread.sleep(200);
+        node.applyLog();
+
+        scenario.waitUntil(node::confirmReady);
+        assertThat(node.getBuilder().getProgress().failure()).isNull();
     }
 
     @Test
@@ -803,6 +828,14 @@ class ShadowBuilderTest {
 
     private void openBuilder(Runnable changeListener) {
         node.openBuilder(scenario.plan, BuildLimits.createDefault(2), throttle, changeListener);
+    }
+
+    /** Returns after the flush of the build's state, which precedes its first step under a row limit. */
+    private void openPausedBuilder(ShadowPlan plan, BuildLimits limits) {
+        AtomicBoolean hasRunStep = new AtomicBoolean();
+        throttle.setControls(true, 1, false);
+        node.openBuilder(plan, limits, throttle, () -> hasRunStep.set(true));
+        scenario.waitUntil(hasRunStep::get);
     }
 
     private void waitForPhase(Phase phase) {
