@@ -13,19 +13,36 @@ The prototype had its own `epoll` loop, threw on any error, and never closed wit
 | How completions reach the loop | The eventfd is an `EpollIoHandle`, edge-triggered and never read, like Netty's own. One `io_getevents` collects the batch. | A thread that waits and wakes the loop: two wake-ups for one. |
 | When to submit | In the `IoHandler` decorator, just before the loop polls. That covers the reads of sockets, tasks and completions. | A task for each batch would run before the later tasks of its iteration. |
 | The result | A callback on the read's own buffer | A future with an array, which allocates 4 KiB for each miss. |
-| A full device queue | `RWF_NOWAIT`, and the statement repeats the read on a worker. A file system that refuses the flag is asked again without it. | Blocking in `io_submit` stops every connection of the loop. |
+| A full device queue | `io_submit` waits, and with it the loop. The devices here take 256 requests, so a hung disk blocks a loop only after that many. | `RWF_NOWAIT`; see below. |
 | A hung disk | The callback fails after 1 s. The slot, its buffer and the descriptor stay reserved until the kernel reports the read. | `io_cancel` does nothing for files. Reusing the slot would let a late read overwrite another's bytes. |
 | Closing | Pending reads fail at once, and another thread calls `io_destroy` before it frees the buffers. | `io_destroy` on the loop waits for the disk. |
 | `fs.aio-max-nr`, 65,536 by default for the whole host | A loop takes 128 at its first read, and the workers share up to 16 contexts of 32. After a refusal the loop uses workers, and asks again a minute later. | Contexts from the start: 12 loops would exhaust the limit at 43 nodes, most of which never read. |
 | Sector size | `statx` reports it from Linux 6.1 on, and also reveals file systems that accept `O_DIRECT` but use the page cache. Otherwise 4 KiB. | Trying 512 bytes first needs a read for each opened file. |
 | Worker threads | A lone read is a `pread`. A batch borrows a context, and wakes once. | A context for each of hundreds of threads. |
 
-Bounds of one loop: 128 reads in flight, 4,096 queued, 2 MiB of slot buffers and 3 MiB for longer blocks.
+Bounds of one loop: 128 reads in flight, 16,384 queued, 2 MiB of slot buffers and 3 MiB for longer blocks.
 
-## Observed
+## `RWF_NOWAIT` failed
 
-One node on a loaded machine whose disk others used too, at 15,000 writes/s on 2 million evicted rows: 514,135 reads of 4,483 bytes on average, in 352,007 submissions. 655 of them met a full
-device queue and 9 ended in an error or a short read, probably of obsolete files that were being truncated. All of those were repeated through RocksDB.
+The first version (`5c32660e`) set the flag, and a refused read went to a worker. On one loaded machine, 655 of 514,135 reads were refused, so it looked harmless. Four retries
+1 ms apart (`04cf54a7`) were added for those bursts. Then came the first run on five machines with 32 million rows and 2 GiB:
+
+| Before the migration | Primary | Replicas | | | |
+|---|---|---|---|---|---|
+| Reads refused | 14% | 13% | 1% | 41% | 67% |
+| Latency of the device, ms | 0.52 | 0.28 | 1.63 | 0.47 | 0.36 |
+| Cores of the workers | 0.5 | 1.4 | 0.6 | 1.7 | 1.8 |
+
+The queues were not full: about 7 reads were in flight, and the one node with 50 had the fewest refusals. That node's compactions also kept replacing its page cache. The likely cause is a
+kernel or file system that refuses the flag for any cached range, so that each fallback caused further refusals. **That was not confirmed:** the development machine refuses only dirty
+ranges. Retries cannot cure a lasting refusal, and without the flag the cause does not matter, so it is gone.
+
+Another 0.1 to 0.7 reads a second fail with a short read or a closed file, as expected when a compaction removes their file. They are repeated through RocksDB.
+
+## A cost: the exit takes longer
+
+The kernel destroys a killed process's contexts before it closes its sockets, and waits for RCU to do so. From `SIGKILL` to the peer's end-of-file, a small process on a loaded machine took
+1.7 ms without a context, 67 ms with one and 67 ms with twelve (medians of seven). That adds to the failover after the crash of a primary that has used its readers. `io_uring` was not measured.
 
 ## Wrong guesses
 
@@ -36,4 +53,4 @@ device queue and 9 ended in an error or a short read, probably of obsolete files
 
 ## Not tested
 
-AArch64, where only the blocking reader is used because the build has no native `epoll` transport; a file system that refuses `RWF_NOWAIT`; and a real seccomp profile.
+AArch64, where only the blocking reader is used because the build has no native `epoll` transport, and a real seccomp profile.

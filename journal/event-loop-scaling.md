@@ -27,8 +27,35 @@ rejected because it bounds the highest rate ([commit-path.md](commit-path.md)).
 | 2 to 6, for 65%, shrinking after 0.5 s | 3.67, 2.55, 3.51 | 1.80, 1.76, 1.80 | 19, 13, 20; 31, 27, 49 |
 
 Replicas gained 0.3 cores, but the primary's tail was worse. Two likely causes are that the meter counts the wait for a processor
-after a wake-up as idle time, and that every stall of the host moved most connections twice. **The product aims at 50% and shrinks
-after 2 s.** That setting was not compared with four loops on these machines.
+after a wake-up as idle time, and that every stall of the host moved most connections twice. Release 0.2.0 aims at 50% and shrinks
+after 2 s. That setting was not compared with four loops on these machines.
+
+## With asynchronous reads
+
+One cold node with 2 million rows on an idle 32-vCPU machine, three runs of `bin/compare-loop-ticks` (`c754edc2`, `1b26c5f0`). During a tick the loop sleeps, so that requests and reads collect.
+
+| Loops | Tick, µs | SQL CPU a request, µs | Wake-ups a request | Reads a submission | p50, ms | p99, ms |
+|---|---|---|---|---|---|---|
+| *30,000 writes/s* | | | | | | |
+| For 50% | | 111; 101; 108 | 0.6 | 1.3 | 1.8 | 8.2; 5.6; 8.4 |
+| For 50% | 250 | 108; 101; 108 | 0.5 | 1.7 | 2.2 | 9.2; 15.9; 8.5 |
+| For 50% | 500 | 94; 84; 93 | 0.4 | 2.6 | 2.6 | 10.9; 9.0; 10.3 |
+| 2, saturated | | 64; 63; 63 | 0.02 | 7.7 | 4.8 | 83; 31; 14 |
+| *12,500 reads/s* | | | | | | |
+| For 50% | | 148; 147; 143 | 1.3 | 2.2 | 0.7 | 15.7; 3.8; 1.7 |
+| For 50% | 300 | 129; 129; 122 | 0.7 | 3.0 | 1.1 | 2.7; 5.2; 2.4 |
+| 2, 70% busy | | 117; 112; 113 | 0.5 | 2.8 | 0.7 | 4.8; 1.9; 1.9 |
+| 1, saturated | | 77; 75; 75 | 0.05 | 6.6 | 1.4 | 20.9; 13.0; 8.2 |
+
+**A tick saves 13% for 0.4 to 0.8 ms, and was dropped. Loops that are 70% busy save 22% at the same latency.** Saturated loops save more, and break the latency limit.
+The former rule kept too many for two reasons. Any 25 ms in which one loop did not wait, such as a garbage collection, activated all of them. And it predicted the
+utilization of fewer loops from the cost of a statement on many, which is up to twice as high.
+
+**The product now samples for 100 ms, adds a loop after half a second above 85%, and removes loops while it predicts at most 80%.** On a loaded machine it settled on two loops and 106 µs for those reads, and on
+three and 82 to 95 µs for 20,000 writes/s. `ActiveLoopCountTest` has the new thresholds.
+
+The other candidates were not built. A router's connection already sends one batch for each iteration, and a direct connection has one request at a time, so no flush can be merged.
+In a profile of cold writes, the kernel took 42% of the loops' time, the unwinding of suspended statements about 3%, and no Java method over 2%.
 
 ## Moving a connection
 

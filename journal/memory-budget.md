@@ -74,3 +74,61 @@ Five 8-core machines, each node in a control group of 2 GiB, one run each, both 
 
 The guess was that the move to a worker doubled the cost of a statement. It does not: each miss costs about 120 µs of processor time on either
 kind of thread, and half of the keys are uniform. The primary is saturated without any build.
+
+## The row cache takes what is left
+
+Direct reads bypass the page cache. A node of 2 GiB had a row cache of 60 MiB beside 380 to 680 MiB of page cache that no request read, and one of 128 GiB had at most 2 GiB.
+
+| Option | Verdict |
+|---|---|
+| A larger fixed share | It must leave room for the worst case of the heap, the allocator and the build worker at once, which is all of a 2 GiB node. |
+| A smaller maximum heap | It lowers the documented limits of transactions. |
+| **A limit that follows the measured memory** | `MemoryGovernor` samples the node, its worker, and what the machine and the control groups have left, ten times a second. |
+
+The default budget is now the whole share. The former default remains as the *base*, which sizes the fixed parts. While the table files fit in the rest, the row cache keeps its base size: the page cache
+also serves builds and secondary indexes, and a killed process frees less memory before its sockets close.
+
+The heap grows inside a pause, when no thread can shrink a cache, so its maximum is always reserved against the control group. Against the budget, which tolerates 15%, the
+reservation may exceed it by 8%. The page cache uses that memory meanwhile.
+
+A ring buffer shrinks simply: a pass ends earlier, and the rest returns to the kernel. Its index was the hard part. Sized for the maximum, it would make 9 GiB of a large node
+resident for any table. Rebuilding it stops apply, and doubling it by copying leaves stale slots in both halves. **Linear hashing** splits one bucket for each new row, and raised the cost
+of an insert into a growing cache from about 0.4 to between 0.8 and 1.1 µs, on a loaded machine. A hit cost the same.
+
+### Where the memory was
+
+**The guess that the governor would find free memory was wrong:** at first it shrank the row cache to its minimum. One node with a budget of 1,536 MiB after loading 5 million rows, cold, under
+load; one run each, in MiB:
+
+| | The governor alone | With the two changes below |
+|---|---|---|
+| Heap, of which about 150 was live | 752 | 480 |
+| Allocated by `malloc`; its arenas | 370; 553 | 250; 445 |
+| Resident | 1,525 | 1,290 |
+| Limit of the row cache | 31 | 125 to 143, since the heap's maximum is reserved |
+
+- G1 grows the heap when pauses take over 8% of the time, as in a bulk load, and does not shrink it again. With a fixed young generation that gains nothing, hence `GCTimeRatio=1`.
+  In another run the heap had stayed small without it, and the allocator's arenas had reached 650 MiB.
+- RocksDB's block cache stayed full although lookups no longer use it, and its small blocks fragmented the arenas. It now cedes up to 128 MiB.
+
+That run showed two more faults. A cache whose limit was raised kept its size until the end of a pass, which the admission below makes long; it now admits freely until it has the
+new size. And it held 141 MiB for 66 of rows, because each of its 32 regions had a partly used huge page at both ends; they now start at one. The effect of these two was not measured.
+
+### Admission
+
+Half of the main job's keys are uniform, and each of them replaced another row, as did every row that a scan fetched by key. Hit rates of `RowCache` in a simulation at a tenth of
+the size, with 3.2 million rows of 200 bytes, on a replica; a primary's are within 0.6 points:
+
+| Cache, scaled to 32 million rows | 60 MiB | 350 MiB |
+|---|---|---|
+| First in, first out, as before | 23.9% | 32.7% |
+| A hit in the older half appends the row again | 24.8% | 33.4% |
+| A full cache admits at the second miss | 29.6% | 36.4% |
+| **Both** | **30.3%** | **36.7%** |
+
+Free slots of the index remember the misses, so this needs no memory. The read and the write of one update count as one miss. Builds and sequential scans never used the row cache.
+Admission gains about as much as a cache four times as large, and all of it together saves only a sixth of the misses: with these keys, memory cannot replace a cheap miss.
+
+`NodeMemoryTest` expected the default budget to be half or three quarters of the share. It now expects that of the base, and a heap of 4 GiB on the largest machine.
+
+Not measured: the governor in a real control group, whose files only a unit test imitates; the larger heap and row cache of a large machine; and larger memtables, which may be worth more than the rows that they displace.
