@@ -14,6 +14,7 @@ Each file records one design decision: the problem, the options with their figur
 - [Router cost and sysbench](client-performance.md)
 - [The cold benchmark](cold-benchmark.md)
 - [The cost of a cache miss](cold-reads.md)
+- [Asynchronous reads on the event loops](asynchronous-reads.md)
 - [Why writes collapse at 10 million rows on one machine](collapse-at-10-million-rows.md)
 - [Collation keys](collations.md)
 - [The commit path and the failover gap](commit-path.md)
