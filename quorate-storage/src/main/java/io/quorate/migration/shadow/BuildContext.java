@@ -50,9 +50,9 @@ record BuildContext(
                 : FileAccess.selectDirectIfSupported(manifest.getPath());
     }
 
-    /** Returns the directory of the links to the input files of open tasks. */
+    /** Returns the directory of the links to the input files of open tasks. An export skips its prefix, also in 0.2.0. */
     Path getLinkDirectory() {
-        return manifest.getDirectory().resolve("inputs");
+        return manifest.getDirectory().resolve("partial-inputs");
     }
 
     long getTaskBytes() {
