@@ -9,6 +9,7 @@ Each file records one design decision: the problem, the options with their figur
 - [The baseline](baseline.md)
 - [The binary log](binary-log.md)
 - [The cost of a row in a JVM's first build](build-cost.md)
+- [Build tasks without a store, and what a row still costs](build-tasks.md)
 - [A build in a worker process](build-worker.md)
 - [Client authentication](client-authentication.md)
 - [Router cost and sysbench](client-performance.md)
@@ -64,6 +65,7 @@ Each file records one design decision: the problem, the options with their figur
 - [Replicated events](replicated-events.md)
 - [Replication protocol](replication-protocol.md)
 - [The CPU time of a SQL request](request-cost.md)
+- [What a restarted node waits for before its build continues](restarted-builds.md)
 - [Snapshots that resume](resumable-snapshots.md)
 - [Nodes that return during a long copy](returning-nodes.md)
 - [Rollouts without a leader](rollouts.md)
