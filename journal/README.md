@@ -16,6 +16,8 @@ Each file records one design decision: the problem, the options with their figur
 - [The cold benchmark](cold-benchmark.md)
 - [The cost of a cache miss](cold-reads.md)
 - [Asynchronous reads on the event loops](asynchronous-reads.md)
+- [Statements that wait for the disk on their event loop](suspended-statements.md)
+- [Warm caches after a cut-over, a promotion and a restart](warm-caches.md)
 - [Why writes collapse at 10 million rows on one machine](collapse-at-10-million-rows.md)
 - [Collation keys](collations.md)
 - [The commit path and the failover gap](commit-path.md)
