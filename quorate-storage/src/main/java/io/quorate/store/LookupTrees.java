@@ -118,10 +118,23 @@ final class LookupTrees {
                 removeTree(current, keyspace);
             }
         }
+        pauseLogsOfBuilds(current, keyspaces);
         for (Keyspace keyspace : keyspaces) {
             refreshTree(current, keyspace, flushed);
         }
         return current.writes.isNearlyFull() || current.trees.values().stream().anyMatch(LookupTree::needsFlush);
+    }
+
+    /** A build's keyspace needs a flush after its last ingestion anyway. Those outside {@code listed} must have no trees. */
+    private void pauseLogsOfBuilds(Tracking current, Set<Keyspace> listed) {
+        for (Keyspace keyspace : database.getKeyspaces().listColumnFamilies()) {
+            if (keyspace.getIngestions().getStableCount() != 0 && !listed.contains(keyspace)) {
+                KeyLog log = current.writes.findLog(keyspace.getColumnFamilyId());
+                if (log != null) {
+                    log.setPaused(true);
+                }
+            }
+        }
     }
 
     private Tracking restartTracking() {
@@ -150,6 +163,11 @@ final class LookupTrees {
             removeTree(current, keyspace);
             return;
         }
+        if (log.isPaused()) {
+            log.setPaused(false);
+            // A batch that is being written may still skip writes.
+            var _ = database.getWriter().readSequenceBetweenBatches();
+        }
         if (ingestionCount == IngestionTracker.UNSTABLE) {
             return;
         }
@@ -162,7 +180,7 @@ final class LookupTrees {
             return;
         }
         long ingestionSequence = keyspace.getIngestions().getLastSequence();
-        boolean needsFlush = flushed < current.startSequence
+        boolean needsFlush = flushed < Math.max(current.startSequence, log.getLastSkippedSequence())
                 || (flushed < ingestionSequence && log.getFirstSequence() <= ingestionSequence);
         FileTree previousFiles = previous == null ? FileTree.EMPTY : previous.files();
         FileTree files = new FileTree(

@@ -102,6 +102,10 @@ class LookupPropertyTest {
             scenario.writeBatch(10_000, true);
         } else if (choice < 134) {
             installOwnSnapshot(store, step);
+        } else if (choice < 140) {
+            // As during a build, when no view has the keyspaces.
+            store.getGeneration().database().getLookupTrees().refreshTrees(List.of(), 0, 0);
+            scenario.writeBatch(200, true);
         } else if (choice < 180) {
             store.getTreeRefresher().refreshTrees();
         } else {

@@ -16,7 +16,10 @@ class UpcomingKeyspacesTest {
 
     @Test
     void readsTheFilesOfANewLayoutWithTheFirstLookupAfterTheCutOver(@TempDir Path directory) {
+        // Without an older snapshot, RocksDB would rewrite the flushed file during the lookup to clear its sequence
+        // numbers.
         try (StoreFixture fixture = new StoreFixture(directory);
+                ReadView _ = fixture.getStore().openReadView();
                 UpcomingKeyspaces upcoming = new UpcomingKeyspaces()) {
             Store store = fixture.getStore();
             Applier applier = store.getApplier();

@@ -9,8 +9,30 @@ public final class KeyLog {
     private volatile KeySkipList oldestList = new KeySkipList(0, 0, 0);
     private KeySkipList newestList = oldestList;
     private volatile long firstSequence = Long.MAX_VALUE;
+    private volatile boolean isPaused;
+    private volatile long lastSkippedSequence;
 
     KeyLog() {}
+
+    public boolean isPaused() {
+        return isPaused;
+    }
+
+    /** While paused, the log leaves writes out. */
+    public void setPaused(boolean paused) {
+        isPaused = paused;
+    }
+
+    /** Returns the sequence number of the last write that was left out, or 0. */
+    public long getLastSkippedSequence() {
+        return lastSkippedSequence;
+    }
+
+    void skipWrite(long sequence) {
+        if (sequence != lastSkippedSequence) {
+            lastSkippedSequence = sequence;
+        }
+    }
 
     /** Returns the sequence number of the first write ever, or {@code Long.MAX_VALUE}. */
     public long getFirstSequence() {

@@ -17,7 +17,8 @@ public final class UnflushedWrites {
     private final long maxBytes;
     private final IntPredicate isTracked;
 
-    // Invariant: a log has every write of its column family. An entry is therefore never removed, only emptied.
+    // Invariant: a log has, or has skipped, every write of its column family. An entry is therefore never removed, only
+    // emptied.
     private final Map<Integer, Optional<KeyLog>> logs = new ConcurrentHashMap<>();
     private volatile boolean hasOverflowed;
 
@@ -51,6 +52,10 @@ public final class UnflushedWrites {
             int columnFamilyId, byte[] array, int keyOffset, int keyLength, WriteKind kind, long sequence) {
         KeyLog log = findLog(columnFamilyId);
         if (log == null || hasOverflowed) {
+            return;
+        }
+        if (log.isPaused()) {
+            log.skipWrite(sequence);
             return;
         }
         if (!log.canHold(keyLength, sequence)) {

@@ -22,6 +22,8 @@ import java.util.Random;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
 
 /** Compares lookups with RocksDB's own reads on the files and the writes of a real build, and across its cut-over. */
 class CutOverLookupTest {
@@ -41,12 +43,11 @@ class CutOverLookupTest {
 
     @ParameterizedTest
     @ValueSource(longs = {1, 2})
-    void readsNewLayoutFromItsFilesAtOnce(long seed, @TempDir Path directory) {
+    void readsNewLayoutFromItsFilesAtOnce(long seed, @TempDir Path directory) throws RocksDBException {
         FakeBlockReader reader = new FakeBlockReader(seed);
         try (BuildScenario scenario =
                 new BuildScenario(directory, new Random(seed), TABLE, CutOverLookupTest::addIndex, false)) {
             TestNode node = scenario.node;
-            TableDefinition target = scenario.plan.target();
             scenario.writer.insertRows(5000);
             node.getStore().prepareLookups();
             node.openBuilder(scenario.plan, BuildLimits.createDefault(2), new Throttle(new Pacer(2)), () -> {});
@@ -59,24 +60,37 @@ class CutOverLookupTest {
             scenario.waitUntil(node::confirmReady);
 
             try (ReadView oldView = node.getStore().openReadView()) {
-                node.submit(batch -> {
-                            node.getStore().getApplier().replaceTable(target, 0);
-                            node.getBuilder().finishCutOver(batch);
-                            return true;
-                        })
-                        .join();
-                scenario.writer.convertRows(target);
-                writeTransactions(scenario);
-
-                try (ReadView view = node.getStore().openReadView()) {
-                    for (IndexDefinition index : target.indexes()) {
-                        long startedCount = reader.getStartedCount();
-                        assertThat(compareKeyspace(view, index.keyspaceId(), reader))
-                                .isTrue();
-                        assertThat(reader.getStartedCount()).isGreaterThan(startedCount);
-                    }
+                long sourceId = node.getSource().primaryKey().keyspaceId();
+                RocksDB rocksDb = oldView.getKeyspace(sourceId).getRocksDb();
+                // A lookup has no result if a compaction replaces its file.
+                rocksDb.pauseBackgroundWork();
+                try {
+                    node.getStore().prepareLookups();
+                    cutOverAndCompare(scenario, reader);
+                } finally {
+                    rocksDb.continueBackgroundWork();
                 }
-                compareKeyspace(oldView, node.getSource().primaryKey().keyspaceId(), reader);
+                compareKeyspace(oldView, sourceId, reader);
+            }
+        }
+    }
+
+    private static void cutOverAndCompare(BuildScenario scenario, FakeBlockReader reader) {
+        TestNode node = scenario.node;
+        TableDefinition target = scenario.plan.target();
+        node.submit(batch -> {
+                    node.getStore().getApplier().replaceTable(target, 0);
+                    node.getBuilder().finishCutOver(batch);
+                    return true;
+                })
+                .join();
+        scenario.writer.convertRows(target);
+        writeTransactions(scenario);
+        try (ReadView view = node.getStore().openReadView()) {
+            for (IndexDefinition index : target.indexes()) {
+                long startedCount = reader.getStartedCount();
+                assertThat(compareKeyspace(view, index.keyspaceId(), reader)).isTrue();
+                assertThat(reader.getStartedCount()).isGreaterThan(startedCount);
             }
         }
     }
