@@ -112,7 +112,14 @@ load; one run each, in MiB:
 - RocksDB's block cache stayed full although lookups no longer use it, and its small blocks fragmented the arenas. It now cedes up to 128 MiB.
 
 That run showed two more faults. A cache whose limit was raised kept its size until the end of a pass, which the admission below makes long; it now admits freely until it has the
-new size. And it held 141 MiB for 66 of rows, because each of its 32 regions had a partly used huge page at both ends; they now start at one. The effect of these two was not measured.
+new size. And it held 141 MiB for 66 of rows, because each of its 32 regions had a partly used huge page at both ends; they now start at one. These two were not measured separately.
+
+With everything, one cold node through the main job at 6,000 writes/s and 4,000 reads/s, verified; one run each on a loaded machine, in MiB:
+
+| Budget | Rows | Peak of node and worker | Row cache before the build | While the worker runs |
+|---|---|---|---|---|
+| 1,536 | 5 million | 1,379 | 235 to 329 | 49 to 93 |
+| 1,024 | 3 million | 1,025 | 30 to 130 | 17 |
 
 ### Admission
 
