@@ -55,11 +55,11 @@ class JoinPlanTest extends EngineTestBase {
                             -> Filter
                                 -> Nested loop left join
                                     -> Table scan on a using PRIMARY, reverse
-                                    -> Filter
-                                        -> Hash lookup
-                                            -> Table scan on b using PRIMARY
+                                    -> Hash lookup
+                                        -> Table scan on b using PRIMARY
                         -> Subquery, run for each row
-                            -> Single-row index lookup on t using PRIMARY
+                            -> Limit
+                                -> Single-row index lookup on t using PRIMARY
                         """);
     }
 
@@ -75,6 +75,14 @@ class JoinPlanTest extends EngineTestBase {
         assertThat(first.execute(
                         "SELECT COUNT(*) FROM t STRAIGHT_JOIN (SELECT REPEAT(v, 100000) r FROM big) x ON x.r > t.name"))
                 .isEqualTo("error 1041");
+    }
+
+    @Test
+    void scansTableThatExceedsHashMemoryForFewOuterRows() {
+        String join = "SELECT COUNT(*) FROM big a STRAIGHT_JOIN big b"
+                + " ON CAST(b.v AS BINARY(40000)) = CAST(a.v AS BINARY(40000)) WHERE a.id < ";
+        assertThat(first.execute(join + 3)).isEqualTo("3");
+        assertThat(first.execute(join + 100)).isEqualTo("error 1038");
     }
 
     @Test

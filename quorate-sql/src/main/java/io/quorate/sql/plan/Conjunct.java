@@ -12,14 +12,9 @@ import java.util.Set;
  * A condition of a join, with what it reads. A set of tables is a mask as in {@link JoinGroup}.
  *
  * @param expression its value for a joined row
- * @param operands those of a comparison that can restrict a key or reject a NULL, and otherwise empty
+ * @param operands those of a comparison that can restrict a key, and otherwise empty
  */
 record Conjunct(JoinGroup.Condition condition, Expression expression, Inputs inputs, List<Operand> operands) {
-    private static final Set<String> BINARY_OPERATORS = Set.of("=", "<", "<=", ">", ">=", "<>");
-
-    /** The operators whose result is not true if their first operand is NULL. */
-    private static final Set<String> LIST_OPERATORS = Set.of("IN", "BETWEEN", "LIKE");
-
     /** The tables of the join that an expression reads, and whether it reads columns of an enclosing query. */
     record Inputs(long tables, boolean readsOuterQuery, boolean isVolatile) {
         /** Returns whether the value depends only on the row of the one table in {@code table}. */
@@ -38,13 +33,12 @@ record Conjunct(JoinGroup.Condition condition, Expression expression, Inputs inp
         List<Expression> bound = new ArrayList<>(1);
         Inputs inputs = findInputs(from, () -> bound.add(binder.bindCondition(condition.node())));
         List<Operand> operands = new ArrayList<>();
-        if (condition.node() instanceof Node.Call call && BINARY_OPERATORS.contains(call.name())) {
-            call.arguments()
+        if (condition.isBinaryComparison()) {
+ condition.node().getChildren()
                     .forEach(node -> operands.add(
                             new Operand(findInputs(from, () -> binder.bindNode(node)), scope.findPosition(node))));
-        } else if (condition.node() instanceof Node.InSubquery
-                || (condition.node() instanceof Node.Call call && LIST_OPERATORS.contains(call.name()))) {
-            // The second operand stands for all values, which are assumed not to read the table of the first.
+        } else if (condition.isListComparison()) {
+// The second operand stands for all values, which are assumed not to read the table of the first.
             Node subject = condition.node().getChildren().getFirst();
             Inputs subjectInputs = findInputs(from, () -> binder.bindNode(subject));
             boolean isCorrelatedQuery = scope.getPlanning().subqueries().listReferences(condition.node()).stream()
@@ -86,13 +80,6 @@ record Conjunct(JoinGroup.Condition condition, Expression expression, Inputs inp
 
     boolean hasSubquery() {
         return getNode().containsNode(Node::isSubquery);
-    }
-
-    /** Returns whether the condition is never true if all columns of {@code tables} are NULL. */
-    boolean rejectsNulls(long tables) {
-        return operands.stream()
-                .anyMatch(
-                        operand -> operand.position() >= 0 && (operand.inputs().tables() & tables) != 0);
     }
 
     /**

@@ -58,8 +58,9 @@ final class FromClause {
         return scope;
     }
 
-    JoinGroup getGroup() {
-        return group;
+    /** Returns the joins with {@code where}, and with inner joins in place of the outer ones whose NULLs it rejects. */
+    JoinGroup createJoinGroup(@Nullable Node where) {
+        return group.addConditions(JoinGroup.Condition.splitPredicate(where, scope, "where clause")).simplifyOuterJoins(this);
     }
 
     List<Relation> getRelations() {

@@ -1,5 +1,7 @@
 package io.quorate.sql.plan;
 
+import org.jspecify.annotations.Nullable;
+
 import io.quorate.base.ErrorCode;
 import io.quorate.base.SqlException;
 import io.quorate.language.syntax.Node;
@@ -18,8 +20,9 @@ import java.util.stream.Stream;
 
 /** Refuses the queries whose result depends on which row of a group is chosen, as ONLY_FULL_GROUP_BY does. */
 record GroupingRules(Statement.Select query, SelectList selectList, List<Node> groupBy, FromClause from) {
-    void checkQuery(boolean grouped, List<Statement.OrderItem> orderBy) {
-        checkHavingColumns();
+    /** {@code having} and {@code orderBy} have their aliases replaced. */
+ void checkQuery(boolean grouped, @Nullable Node having, List<Statement.OrderItem> orderBy) {
+ if (having != null) { checkHavingColumns(having, grouped); }
         if (!selectList.scope().getPlanning().onlyFullGroupBy()) {
             return;
         }
@@ -47,18 +50,15 @@ record GroupingRules(Statement.Select query, SelectList selectList, List<Node> g
         }
     }
 
-    /** Outside aggregates, HAVING sees only the select list and the grouping columns. */
-    private void checkHavingColumns() {
-        if (query.having() != null) {
-            Stream<Node> aliases =
-                    selectList.items().stream().map(item -> new Node.ColumnName(null, null, item.name()));
-            List<Node> visible = Stream.of(aliases, selectList.listExpressions().stream(), groupBy.stream())
-                    .flatMap(Function.identity())
-                    .toList();
-            findFreeColumn(query.having(), visible).ifPresent(column -> {
-                throw Scope.createUnknownColumnError(column, "having clause");
-            });
-        }
+    /** Outside aggregates, HAVING sees only the select list and the grouping columns, as do its subqueries if grouped. */
+    private void checkHavingColumns(Node having, boolean grouped) {
+        Stream<Node> subqueries = grouped ? Stream.empty() : having.listNodes().stream().filter(Node::isSubquery);
+        List<Node> visible = Stream.of(selectList.listExpressions().stream(), groupBy.stream(), subqueries)
+                .flatMap(Function.identity())
+                .toList();
+        findFreeColumn(having, visible).ifPresent(column -> {
+            throw Scope.createUnknownColumnError(column, "having clause");
+        });
     }
 
     private void checkDetermined(List<Node> nodes, List<Node> determined, ErrorCode errorCode, String reason) {
@@ -105,10 +105,8 @@ record GroupingRules(Statement.Select query, SelectList selectList, List<Node> g
     /** Returns the grouping expressions and the columns that they determine through equalities, generated columns and unique keys. */
     private List<Node> listDependentColumns() {
         List<Node> determined = new ArrayList<>(groupBy);
-        JoinGroup group = from.getGroup()
-                .addConditions(
-                        JoinGroup.Condition.splitPredicate(query.selection().where(), from.getScope(), "where clause"));
-        int previousCount;
+        JoinGroup group = from.createJoinGroup(query.selection().where());
+int previousCount;
         do {
             previousCount = determined.size();
             addEqualColumns(group, determined);

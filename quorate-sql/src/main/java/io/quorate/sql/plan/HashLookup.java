@@ -17,14 +17,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The inner side of a hash join: keeps the rows of {@code input}, which depend on no outer row, until the statement
- * ends. Each run produces at least those whose {@code buildKeys} equal the {@code probeKeys} of the outer rows.
+ * ends. Each run produces those whose {@code buildKeys} equal the {@code probeKeys} of the outer rows.
  *
  * @param mayRescan whether {@code input} can run several times. The first run then builds nothing, because a single
  *     outer row is common, and a table that does not fit in memory is scanned for each outer row.
  */
 record HashLookup(PlanNode input, List<Expression> buildKeys, List<Expression> probeKeys, boolean mayRescan)
         implements PlanNode {
-    private static final int ENTRY_BYTES = 96;
+    
 
     /** More scans of a table that exceeds the memory would take hours where an index takes seconds. */
     private static final int MAX_OVERFLOW_SCAN_COUNT = 32;
@@ -33,9 +33,10 @@ record HashLookup(PlanNode input, List<Expression> buildKeys, List<Expression> p
 
     /** The table of one execution. */
     private static final class State {
-        private @Nullable Map<Object, List<@Nullable Object[]>> rowsByKey;
+        private @Nullable RowHashTable table;
         private long bytes;
         private long runCount;
+private long scanCount;
     }
 
     @Override
@@ -44,24 +45,22 @@ record HashLookup(PlanNode input, List<Expression> buildKeys, List<Expression> p
         if (++state.runCount == (mayRescan ? 2 : 1)) {
             buildTable(state, context);
         }
-        if (state.rowsByKey == null) {
-            if (state.runCount > MAX_OVERFLOW_SCAN_COUNT && !buildKeys.isEmpty()) {
-                throw new SqlException(
-                        ErrorCode.OUT_OF_SORT_MEMORY,
-                        "The hash table of a join or subquery exceeds limit=%d bytes; add an index on the compared columns"
-                                .formatted(getMaxBytes(context)));
-            }
-            return input.produceRows(context, consumer);
-        }
         context.recordWork(1);
-        Object key = state.rowsByKey.isEmpty() ? null : computeKey(probeKeys, EMPTY_ROW, context);
-        List<@Nullable Object[]> rows = key == null ? null : state.rowsByKey.get(key);
-        for (int index = 0; rows != null && index < rows.size(); index++) {
-            if (!consumer.test(rows.get(index))) {
-                return false;
-            }
+        RowHashTable table = state.table;
+        Object key = table != null && table.isEmpty() ? null : computeKey(probeKeys, EMPTY_ROW, context);
+        if (key == null) {
+            return true;
         }
-        return true;
+        if (table != null) {
+            return table.visitRows(key, context, consumer);
+        }
+        if (++state.scanCount > MAX_OVERFLOW_SCAN_COUNT && !buildKeys.isEmpty()) {
+            throw new SqlException(
+                    ErrorCode.OUT_OF_SORT_MEMORY,
+                    "The hash table of a join or subquery exceeds limit=%d bytes; add an index on the compared columns"
+                            .formatted(getMaxBytes(context)));
+        }
+        return input.produceRows(context, row -> !key.equals(computeKey(buildKeys, row, context)) || consumer.test(row));
     }
 
     private static long getMaxBytes(ExecutionContext context) {
@@ -71,35 +70,39 @@ record HashLookup(PlanNode input, List<Expression> buildKeys, List<Expression> p
     private void buildTable(State state, ExecutionContext context) {
         StatementMemory memory = context.getStatementMemory();
         long maxBytes = mayRescan ? getMaxBytes(context) : Long.MAX_VALUE;
-        Map<Object, List<@Nullable Object[]>> rowsByKey = new HashMap<>();
+        RowHashTable table = new RowHashTable();
         boolean isComplete = input.produceRows(context, row -> {
             Object key = computeKey(buildKeys, row, context);
             if (key != null) {
                 long bytes = MemoryAccount.estimateRowBytes(row) + estimateKeyBytes(key);
                 memory.addAttemptBytes(bytes);
                 state.bytes += bytes;
-                rowsByKey.computeIfAbsent(key, _ -> new ArrayList<>(1)).add(row);
+                table.addRow(key, row);
             }
             return state.bytes <= maxBytes;
         });
         if (isComplete) {
-            state.rowsByKey = rowsByKey;
+            table.linkEntries();
+ state.table = table;
         } else {
             memory.addAttemptBytes(-state.bytes);
         }
     }
 
     private static long estimateKeyBytes(Object key) {
-        return ENTRY_BYTES
-                + (key instanceof List<?> values
+        return RowHashTable.ENTRY_BYTES + (key instanceof List<?> values
                         ? MemoryAccount.estimateRowBytes(values.toArray())
-                        : MemoryAccount.getStringLength(key));
+                        : key instanceof Long ? 0 : MemoryAccount.estimateValueBytes(key));
     }
 
     /** Returns null if a value is NULL, and so equals nothing. */
     private static @Nullable Object computeKey(
             List<Expression> keys, @Nullable Object[] row, ExecutionContext context) {
-        @Nullable Object[] values = RowSource.evaluateAll(keys, row, context);
+        if (keys.size() == 1) {
+ Object value = keys.getFirst().evaluate(row, context);
+ return value == null ? null : normalizeNumber(value);
+ }
+ @Nullable Object[] values = RowSource.evaluateAll(keys, row, context);
         for (int index = 0; index < values.length; index++) {
             Object value = values[index];
             if (value == null) {
@@ -107,7 +110,7 @@ record HashLookup(PlanNode input, List<Expression> buildKeys, List<Expression> p
             }
             values[index] = normalizeNumber(value);
         }
-        return values.length == 1 ? values[0] : Arrays.asList(values);
+        return Arrays.asList(values);
     }
 
     /** Gives equal exact numbers one class and one scale. */

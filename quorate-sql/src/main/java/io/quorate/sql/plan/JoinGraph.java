@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** A {@link JoinGroup} with analyzed conditions, and without the outer joins that those turn into inner joins. */
+/** A {@link JoinGroup} whose conditions are bound, so that it knows which tables each needs. */
 record JoinGraph(List<Member> members, List<Conjunct> conjuncts) {
     /**
      * One table, or the optional operand of an outer join.
@@ -19,36 +19,14 @@ record JoinGraph(List<Member> members, List<Conjunct> conjuncts) {
     }
 
     static JoinGraph of(JoinGroup group, FromClause from) {
-        List<Conjunct> conjuncts = analyzeConditions(group, from);
+        List<Conjunct> conjuncts = group.conditions().stream().map(condition -> Conjunct.of(condition, from)).toList();
         List<Member> members = new ArrayList<>();
-        List<JoinGroup.Member> remaining = new ArrayList<>(group.members());
-        for (int index = 0; index < remaining.size(); index++) {
-            JoinGroup.Member member = remaining.get(index);
-            JoinGroup optional = member.optional();
-            if (optional != null && conjuncts.stream().anyMatch(conjunct -> conjunct.rejectsNulls(member.tables()))) {
-                remaining.remove(index);
-                remaining.addAll(
-                        index,
-                        new JoinGroup(List.of(), List.of())
-                                .joinWith(optional, member.predecessors())
-                                .members());
-                conjuncts.addAll(analyzeConditions(optional, from));
-                // Its conditions can reject the NULLs of an earlier member.
-                index = -1;
-            }
-        }
-        for (JoinGroup.Member member : remaining) {
-            JoinGraph optional = member.optional() == null ? null : of(member.optional(), from);
+        for (JoinGroup.Member member : group.members()) {
+JoinGraph optional = member.optional() == null ? null : of(member.optional(), from);
             long readTables = optional == null ? 0 : optional.getReadTables() & ~member.tables();
             members.add(new Member(member.tables(), optional, member.predecessors() | readTables));
         }
         return new JoinGraph(members, conjuncts);
-    }
-
-    private static List<Conjunct> analyzeConditions(JoinGroup group, FromClause from) {
-        return group.conditions().stream()
-                .map(condition -> Conjunct.of(condition, from))
-                .collect(Collectors.toCollection(ArrayList::new));
     }
 
     long getTables() {

@@ -46,7 +46,7 @@ final class JoinPlanner {
         this.limited = limited;
         scope = from.getScope();
         graph = JoinGraph.of(
-                from.getGroup().addConditions(JoinGroup.Condition.splitPredicate(where, scope, "where clause")), from);
+                from.createJoinGroup(where), from);
         long[] orderTables = order.stream()
                 .mapToInt(item -> scope.findPosition(item.expression()))
                 .mapToLong(position -> position < 0 ? 0 : 1L << from.findTableIndex(position))
@@ -203,6 +203,7 @@ final class JoinPlanner {
             }
             Set<Conjunct> evaluated = Collections.newSetFromMap(new IdentityHashMap<>());
             pushed.stream().filter(JoinPlanner::isPushable).forEach(evaluated::add);
+ if (inner instanceof HashLookup) { evaluated.addAll(keys.equalities()); }
             return addFilters(
                     new NestedLoopJoin(outer, inner, offset, slot),
                     conjuncts.stream()
@@ -230,16 +231,17 @@ final class JoinPlanner {
     }
 
     /** The two sides of the equalities between one table and outer rows, converted so that equal values are equal keys. */
-    private record HashKeys(List<Expression> build, List<Expression> probe) {
+    private record HashKeys(List<Conjunct> equalities, List<Expression> build, List<Expression> probe) {
         static HashKeys of(List<Conjunct> conjuncts, long table, ScanScope scan) {
-            HashKeys keys = new HashKeys(new ArrayList<>(), new ArrayList<>());
+            HashKeys keys = new HashKeys(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
             for (Conjunct conjunct : conjuncts) {
                 int index = conjunct.findHashOperand(table);
                 if (index >= 0) {
                     List<Expression> operands = scan.getBinder().bindArguments((Node.Call) conjunct.getNode());
                     if (operands.stream().noneMatch(operand -> operand.getKind() == TypeKind.JSON)) {
                         Comparison comparison = Comparison.of(operands, "=");
-                        keys.build.add(comparison.createKey(operands.get(index)));
+                        keys.equalities.add(conjunct);
+keys.build.add(comparison.createKey(operands.get(index)));
                         keys.probe.add(comparison.createKey(operands.get(1 - index)));
                     }
                 }

@@ -1,5 +1,7 @@
 package io.quorate.sql.plan;
 
+import io.quorate.schema.TypeKind;
+
 import io.quorate.language.expression.Binding;
 import io.quorate.language.expression.ClientText;
 import io.quorate.language.expression.Conversions;
@@ -64,14 +66,11 @@ public final class QueryPlanner {
         projection = new ArrayList<>();
         for (Node node : selectList.listExpressions()) {
             addProjection(
-                    node, "field list", node instanceof Node.ColumnName ? UnaryOperator.identity() : outputConversion);
+                    node, "field list", isStoredValue(node) ? UnaryOperator.identity() : outputConversion);
         }
         outputs = List.copyOf(projection);
-        Node havingNode = query.having() == null
-                ? null
-                : selectList.replaceAliases(
-                        query.having(), column -> groupBy.stream().noneMatch(key -> scope.areEquivalent(key, column)));
-        having = havingNode == null ? null : aggregation.bindHaving(havingNode);
+        Node havingNode = query.having() == null ? null : selectList.resolveHaving(query.having(), groupBy);
+having = havingNode == null ? null : aggregation.bindHaving(havingNode);
         orderBy = query.selection().orderBy().stream()
                 .map(item -> new Statement.OrderItem(
                         selectList.resolveKey(item.expression(), true, "order clause"), item.descending()))
@@ -81,7 +80,7 @@ public final class QueryPlanner {
         ordering = new Ordering(
                 orderBy.stream().map(item -> bindSortColumn(item.expression())).toList(), orderBy);
         projectedColumns = scope.getUsedColumns().clone();
-        new GroupingRules(query, selectList, groupBy, from).checkQuery(aggregation.isGrouped(), orderBy);
+        new GroupingRules(query, selectList, groupBy, from).checkQuery(aggregation.isGrouped(), havingNode, orderBy);
     }
 
     public static QueryPlan planQuery(Statement.Select query, PlanningContext planning) {
@@ -106,21 +105,18 @@ public final class QueryPlanner {
         return new FromClause(query.from(), planning, null).getScope().getEntries();
     }
 
-    /** Plans a derived table, a branch of a union, or an EXISTS or IN subquery. */
+    /** Plans a query within another one, with its results rounded to their types. */
     static QueryPlan planNestedQuery(Statement.Select query, PlanningContext planning, @Nullable Scope outerScope) {
         return planQuery(query, planning, outerScope, false, Conversions::toOutput);
     }
 
-    /** Plans a scalar subquery. MySQL replaces one without a table by its item, so a decimal keeps its own digits. */
-    static QueryPlan planScalarQuery(Statement.Select query, Scope outerScope) {
-        return planQuery(
-                query,
-                outerScope.getPlanning(),
-                outerScope,
-                false,
-                item -> query.from() != null || item.evaluator() instanceof Evaluator.VariableScale
-                        ? Conversions.toOutput(item)
-                        : ClientText.guardOperand(item));
+    /** Plans a query whose result MySQL passes on without a temporary table, so that a decimal keeps all its digits. */
+ static QueryPlan planUnroundedQuery(Statement.Select query, PlanningContext planning, @Nullable Scope outerScope) {
+        return planQuery(query, planning, outerScope, false, QueryPlanner::retainDigits);
+    }
+
+    private static Expression retainDigits(Expression item) {
+        return item.evaluator() instanceof Evaluator.VariableScale ? Conversions.toOutput(item) : ClientText.guardOperand(item);
     }
 
     private static QueryPlan planQuery(
@@ -139,6 +135,13 @@ public final class QueryPlanner {
                                         isOutermost,
                                         outputConversion)
                                 .planInput(mark));
+    }
+
+    /** Returns whether {@code node} is a column that needs no rounding, as a decimal that a derived table computes does. */
+    private boolean isStoredValue(Node node) {
+        int position = scope.findPosition(node);
+        return position >= 0
+                && (scope.getColumn(position).origin() != null || scope.getColumn(position).type().kind() != TypeKind.DECIMAL);
     }
 
     private void addProjection(Node node, String clause, UnaryOperator<Expression> conversion) {
@@ -341,8 +344,7 @@ public final class QueryPlanner {
     }
 
     private boolean selectsWholeRow() {
-        return !aggregation.isGrouped()
-                && selectList.listExpressions().stream()
+        return !aggregation.isGrouped() && outputs.stream().allMatch(Expression::isColumn) && selectList.listExpressions().stream()
                         .map(scope::findPosition)
                         .toList()
                         .equals(IntStream.range(0, scope.getEntries().size())

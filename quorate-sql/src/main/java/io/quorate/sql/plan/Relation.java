@@ -1,5 +1,9 @@
 package io.quorate.sql.plan;
 
+import io.quorate.language.syntax.Node;
+import io.quorate.language.syntax.Statement;
+import io.quorate.schema.TypeKind;
+
 import io.quorate.base.ErrorCode;
 import io.quorate.base.SqlException;
 import io.quorate.language.expression.Conversions;
@@ -44,8 +48,8 @@ sealed interface Relation {
             TableSource.Derived derived, PlanningContext planning, @Nullable Scope outerScope) {
         int mark = planning.references().getMark();
         int firstUseIndex = planning.tables().getUseCount();
-        List<QueryPlan> branches = derived.branches().stream()
-                .map(query -> QueryPlanner.planNestedQuery(query, planning, outerScope))
+        boolean isMerged = isMergedByMysql(derived, planning);
+List<QueryPlan> branches = derived.branches().stream().map(query -> isMerged ? QueryPlanner.planUnroundedQuery(query, planning, outerScope) : QueryPlanner.planNestedQuery(query, planning, outerScope))
                 .toList();
         boolean isCorrelated =
                 !planning.references().retainOuterReferences(mark, outerScope).isEmpty();
@@ -78,7 +82,7 @@ sealed interface Relation {
                 .toList();
         List<ColumnType> types = columns.stream().map(ResultColumn::type).toList();
         List<PlanNode> sources =
-                branches.stream().map(branch -> convertColumns(branch, types)).toList();
+                branches.stream().map(branch -> convertColumns(branch, types, isMerged)).toList();
         int distinctCount = derived.distinctBranchCount();
         List<PlanNode> parts = new ArrayList<>(sources.subList(distinctCount, sources.size()));
         if (distinctCount > 0) {
@@ -86,6 +90,18 @@ sealed interface Relation {
         }
         return new Computed(
                 entries, new PlanNode.DerivedTable(PlanNode.Append.of(parts), derived.alias()), isCorrelated);
+    }
+
+    private static boolean isMergedByMysql(TableSource.Derived derived, PlanningContext planning) {
+        Statement.Select query = derived.branches().getFirst();
+        return derived.branches().size() == 1
+                && query.from() != null
+                && !query.distinct()
+                && query.groupBy().isEmpty()
+                && query.having() == null
+                && query.selection().limit() == null
+                && planning.assignedVariables().isEmpty()
+                && query.items().stream().noneMatch(item -> item.expression().containsNode(node -> node instanceof Node.Aggregate || node.isSubquery()));
     }
 
     /** A column of a table keeps its description outside a union. */
@@ -104,15 +120,15 @@ sealed interface Relation {
                         "UNION"));
     }
 
-    private static PlanNode convertColumns(QueryPlan branch, List<ColumnType> types) {
+    private static PlanNode convertColumns(QueryPlan branch, List<ColumnType> types, boolean isMerged) {
         return new PlanNode.Project(
                 branch.rows(),
                 IntStream.range(0, types.size())
                         .mapToObj(position -> {
                             ResultColumn source = branch.columns().get(position);
                             Expression column = Expression.ofColumn(source.type(), true, position);
-                            return source.origin() != null && source.type().equals(types.get(position))
-                                    ? column
+                            boolean keepsValue = source.origin() != null ? source.type().equals(types.get(position)) : isMerged && source.type().kind() == TypeKind.DECIMAL;
+ return keepsValue ? column
                                     : Conversions.toOutput(Conversions.toCommonType(column, types.get(position)));
                         })
                         .toList());

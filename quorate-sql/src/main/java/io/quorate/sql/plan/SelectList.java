@@ -81,11 +81,22 @@ record SelectList(List<Statement.SelectItem> items, Scope scope) {
             return items.get(position.intValue() - 1).expression();
         }
         return replaceAliases(
-                key, column -> (aliasFirst && key instanceof Node.ColumnName) || scope.findPosition(column) < 0);
+                key, column -> (key instanceof Node.ColumnName && (aliasFirst || scope.isAmbiguous(column))) || scope.findPosition(column) < 0);
+    }
+
+    /** Resolves the names of a HAVING clause, in which a column of {@code groupBy} hides an alias. */
+    Node resolveHaving(Node having, List<Node> groupBy) {
+        List<Statement.SelectItem> groupColumns = groupBy.stream()
+                .filter(Node.ColumnName.class::isInstance)
+                .map(key -> new Statement.SelectItem(key, ((Node.ColumnName) key).name(), false))
+                .toList();
+        return replaceAliases(
+                new SelectList(groupColumns, scope).replaceAliases(having, scope::isAmbiguous),
+                column -> scope.isAmbiguous(column) || groupBy.stream().noneMatch(key -> scope.areEquivalent(key, column)));
     }
 
     /** Replaces each name that is an alias, and that {@code mayBeAlias} accepts, with the expression of its item. */
-    Node replaceAliases(Node node, Predicate<Node.ColumnName> mayBeAlias) {
+    private Node replaceAliases(Node node, Predicate<Node.ColumnName> mayBeAlias) {
         return switch (node) {
             case Node.ColumnName name when name.table() == null && mayBeAlias.test(name) -> findAlias(name);
             case Node.Call call ->

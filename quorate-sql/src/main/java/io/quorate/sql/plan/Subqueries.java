@@ -1,5 +1,8 @@
 package io.quorate.sql.plan;
 
+import io.quorate.language.expression.Types;
+import io.quorate.schema.value.EnumValue;
+
 import static java.util.Objects.requireNonNull;
 
 import io.quorate.base.ErrorCode;
@@ -94,24 +97,31 @@ public final class Subqueries {
         PlanningContext planning = scope.getPlanning();
         int mark = planning.references().getMark();
         int previousVolatileCount = planning.binding().getVolatileCount();
-        QueryPlan plan = node instanceof Node.ScalarSubquery
-                ? QueryPlanner.planScalarQuery(query, scope)
-                : QueryPlanner.planNestedQuery(query, planning, scope);
+        QueryPlan plan = node instanceof Node.ScalarSubquery || (node instanceof Node.InSubquery && query.from() != null) ? QueryPlanner.planUnroundedQuery(query, planning, scope)
+                : QueryPlanner.planNestedQuery(node instanceof Node.Exists ? limitToOneRow(query) : query, planning, scope);
         List<ColumnReferences.Reference> references = planning.references().retainOuterReferences(mark, scope);
         boolean isVolatile = planning.binding().getVolatileCount() != previousVolatileCount;
         boolean constant = references.isEmpty() && !isVolatile;
         long maxRowCount = node instanceof Node.Exists ? 1 : node instanceof Node.ScalarSubquery ? 2 : Long.MAX_VALUE;
-        Expression values = new Expression(
+        // As in MySQL, EXISTS does not evaluate the select list.
+ PlanNode rows = node instanceof Node.Exists && query.from() != null && plan.rows() instanceof PlanNode.Project project ? project.input() : plan.rows();
+ Expression values = new Expression(
                         plan.columns().getFirst().type(),
                         true,
                         constant,
                         Coercibility.IMPLICIT,
-                        new ValueCollector(plan.rows(), scope.getSlot(), maxRowCount, constant))
+                        new ValueCollector(rows, scope.getSlot(), maxRowCount, constant))
                 .cacheIfConstant();
         planned = new Planned(plan, references, isVolatile, values);
         plannedQueries.put(query, planned);
         plans.add(new StatementPlan.Subquery(plan.rows(), constant));
         return planned;
+    }
+
+    /** Lets the planner and the read-ahead of a scan know that EXISTS ends with the first row. */
+    private static Statement.Select limitToOneRow(Statement.Select query) {
+        Statement.Selection selection = query.selection();
+        return selection.limit() != null ? query : query.withSelection(new Statement.Selection(selection.where(), selection.orderBy(), Node.Literal.of(1L), null));
     }
 
     /** {@code rowSlot} is that of {@link #bindValues}. */
@@ -141,8 +151,12 @@ public final class Subqueries {
             if (hasOtherNumericValue) {
                 return scalar.mapEvaluator(Evaluator.Converted::new);
             }
-            if (isHexadecimal) {
-                return scalar.withCoercibility(Coercibility.HEXADECIMAL);
+            if (query.from() != null && column.getKind().isEnumOrSet()) {
+ // MySQL returns the label, which has no index as its number or order.
+ ColumnType text = Types.findCommonType(List.of(column), scope.getPlanning().binding().getConnectionCollation(), "SELECT");
+ return scalar.mapValue(text, (value, _) -> ((EnumValue) value).label()).withCoercibility(Coercibility.IMPLICIT);
+ }
+ if (isHexadecimal) { return scalar.withCoercibility(Coercibility.HEXADECIMAL);
             }
             if (column.getKind().isTemporal()) {
                 return query.from() != null

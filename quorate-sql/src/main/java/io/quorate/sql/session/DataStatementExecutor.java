@@ -1,5 +1,7 @@
 package io.quorate.sql.session;
 
+import io.quorate.base.ErrorCode;
+
 import io.quorate.base.SqlException;
 import io.quorate.commit.CommitService;
 import io.quorate.language.runtime.Suspension;
@@ -81,7 +83,7 @@ record DataStatementExecutor(StatementRunner runner, Execution execution) {
                     execution.effects.refuseStateChanges();
                 }
 
-                result = write.executeWrite(execution);
+                result = executeWrite(write, statement);
                 checkLayouts();
                 if (transaction.isLarge() && !transactions.isMultiStatement()) {
                     execution.control.requireWorker();
@@ -111,6 +113,17 @@ record DataStatementExecutor(StatementRunner runner, Execution execution) {
                 transactions.isMultiStatement()
                         ? transaction.getLocks().drainDependencies()
                         : transactions.commit(execution.createSessionResult(result), execution.createLockRequester()));
+    }
+
+    private UpdateResult executeWrite(WritePlan write, Statement.DataStatement statement) {
+        try {
+            return write.executeWrite(execution);
+        } catch (SqlException e) {
+            // MySQL continues with a warning, and with a value that depends on its plan.
+            throw e.getCode() == ErrorCode.SUBQUERY_MULTIPLE_ROWS && hasIgnore(statement)
+                    ? SqlException.unsupported("IGNORE of a subquery that returns more than 1 row")
+                    : e;
+        }
     }
 
     /** Without a log entry of its own, a reply waits for the pending images that it read and for a majority. */
