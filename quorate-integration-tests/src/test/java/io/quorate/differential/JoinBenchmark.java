@@ -1,7 +1,6 @@
 package io.quorate.differential;
 
 import io.quorate.base.ErrorCode;
-
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
@@ -187,12 +186,14 @@ public final class JoinBenchmark {
             statement.execute(IntStream.range(start, Math.min(rowCount, start + BATCH_ROW_COUNT))
                     .mapToObj(rows)
                     .collect(Collectors.joining("), (", "INSERT INTO " + name + " VALUES (", ")")));
- }
- try {
-   statement.execute("ANALYZE TABLE " + name);
- } catch (SQLException e) {
-   // Only MySQL needs the statement, without which it plans for empty tables.
-   if (e.getErrorCode() != ErrorCode.NOT_SUPPORTED.getNumber()) { throw e; }
- }
+        }
+        try {
+            statement.execute("ANALYZE TABLE " + name);
+        } catch (SQLException e) {
+            // Only MySQL needs the statement, without which it plans for empty tables.
+            if (e.getErrorCode() != ErrorCode.NOT_SUPPORTED.getNumber()) {
+                throw e;
+            }
+        }
     }
 }

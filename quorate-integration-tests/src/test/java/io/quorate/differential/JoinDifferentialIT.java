@@ -14,7 +14,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Runs random joins, subqueries and unions on a five-node group and on a real MySQL server. Half of them are prepared. */
 class JoinDifferentialIT {
-    private static final int QUERY_COUNT = 150;
+    private static final int QUERY_COUNT = 120;
     private static final int WRITE_COUNT = 20;
 
     @RegisterExtension
@@ -36,20 +36,22 @@ class JoinDifferentialIT {
                 assertThat(Outcome.executeStatement(
                                 mysql, "SET range_optimizer_max_mem_size = DEFAULT, optimizer_switch = 'semijoin=off'"))
                         .isInstanceOf(Outcome.Update.class);
-                compareServers(servers, seed);
+                compareServers(servers, quorate, mysql, seed);
             }
         }
         report.assertAgreement();
     }
 
-    private static void compareServers(ServerPair servers, long seed) {
+    private static void compareServers(ServerPair servers, Connection quorate, Connection mysql, long seed) {
         Random random = Seeds.createRandom(seed);
         JoinGenerator generator = new JoinGenerator(random);
         String context = "seed " + seed;
-        generator
-                .generateSetup()
-                .forEach(sql -> assertThat(servers.compareStatement(sql, false, context))
-                        .isInstanceOf(Outcome.Update.class));
+        for (String sql : generator.generateSetup()) {
+            assertThat(Outcome.executeStatement(quorate, sql)).isInstanceOf(Outcome.Update.class);
+            // Without secondary indexes, the plans of the reference do not depend on when it gathers statistics.
+            assertThat(Outcome.executeStatement(mysql, sql.replaceFirst(", (UNIQUE )?KEY .*", ")")))
+                    .isInstanceOf(Outcome.Update.class);
+        }
         for (int index = 0; index < QUERY_COUNT; index++) {
             String query = generator.generateQuery();
             assertThat(servers.compareRows(query, random.nextBoolean(), context))

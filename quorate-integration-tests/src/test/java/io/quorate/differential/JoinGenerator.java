@@ -41,7 +41,7 @@ final class JoinGenerator {
     private final Random random;
     private int aliasCount;
 
-    /** The table that the subqueries of a write must not read. */
+    /** The table of a write, which its queries do not read. */
     private String target = "";
 
     JoinGenerator(Random random) {
@@ -76,7 +76,9 @@ final class JoinGenerator {
                         chooseFrom("'a'", "'A'", "'b'", "'ab'", "'c'", "''"),
                         chooseFrom("'a'", "'b'", "'c'"),
                         chooseFrom("'2024-01-01'", "'2024-01-02'"),
-                        chooseFrom("'2024-01-01'", "'2024-01-01 10:00'", "'2024-01-02'"))
+                        // MySQL's lookup of a DATETIME in an index of dates, even in one of a derived table, ignores
+                        // the time.
+                        chooseFrom("'2024-01-01'", "'2024-01-02'", "'2024-01-03'"))
                 .map(value -> random.nextInt(5) == 0 ? "NULL" : value)
                 .collect(joining(", ", "INSERT INTO %s VALUES (%d, ".formatted(table, id), ")"));
     }
@@ -137,7 +139,6 @@ final class JoinGenerator {
         return switch (random.nextInt(4)) {
             case 0 -> "DELETE FROM " + table + selection;
             case 1 -> {
-                target = "";
                 Source source = generateSource(2, List.of(), 0);
                 yield "INSERT INTO %s (id, a, b) SELECT 99, COUNT(*), MAX(%s) FROM %s%s"
                         .formatted(

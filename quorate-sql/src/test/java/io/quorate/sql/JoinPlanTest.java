@@ -47,6 +47,17 @@ class JoinPlanTest extends EngineTestBase {
     }
 
     @Test
+    void findsNoDateForDatetimeWithTime() {
+        first.executeAll(
+                "CREATE TABLE days (d DATE PRIMARY KEY, w DATETIME)",
+                "INSERT INTO days VALUES ('2024-01-01', '2024-01-02 10:00'), ('2024-01-02', '2024-01-01')");
+        assertThat(first.execute("SELECT b.d FROM days a STRAIGHT_JOIN days b ON b.d = a.w"))
+                .isEqualTo("2024-01-01");
+        assertThat(first.execute("SELECT d FROM days WHERE d IN (SELECT w FROM days)"))
+                .isEqualTo("2024-01-01");
+    }
+
+    @Test
     void printsTree() {
         assertThat(first.execute("""
                         EXPLAIN FORMAT=TREE SELECT a.v FROM big a LEFT JOIN big b ON b.v = a.t

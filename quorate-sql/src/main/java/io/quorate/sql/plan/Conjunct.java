@@ -6,7 +6,6 @@ import io.quorate.language.syntax.Node;
 import io.quorate.sql.access.ConstantCondition;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 
 /**
  * A condition of a join, with what it reads. A set of tables is a mask as in {@link JoinGroup}.
@@ -34,11 +33,13 @@ record Conjunct(JoinGroup.Condition condition, Expression expression, Inputs inp
         Inputs inputs = findInputs(from, () -> bound.add(binder.bindCondition(condition.node())));
         List<Operand> operands = new ArrayList<>();
         if (condition.isBinaryComparison()) {
- condition.node().getChildren()
+            condition
+                    .node()
+                    .getChildren()
                     .forEach(node -> operands.add(
                             new Operand(findInputs(from, () -> binder.bindNode(node)), scope.findPosition(node))));
         } else if (condition.isListComparison()) {
-// The second operand stands for all values, which are assumed not to read the table of the first.
+            // The second operand stands for all values, which are assumed not to read the table of the first.
             Node subject = condition.node().getChildren().getFirst();
             Inputs subjectInputs = findInputs(from, () -> binder.bindNode(subject));
             boolean isCorrelatedQuery = scope.getPlanning().subqueries().listReferences(condition.node()).stream()

@@ -60,7 +60,8 @@ final class FromClause {
 
     /** Returns the joins with {@code where}, and with inner joins in place of the outer ones whose NULLs it rejects. */
     JoinGroup createJoinGroup(@Nullable Node where) {
-        return group.addConditions(JoinGroup.Condition.splitPredicate(where, scope, "where clause")).simplifyOuterJoins(this);
+        return group.addConditions(JoinGroup.Condition.splitPredicate(where, scope, "where clause"))
+                .simplifyOuterJoins(this);
     }
 
     List<Relation> getRelations() {

@@ -1,7 +1,5 @@
 package io.quorate.sql.plan;
 
-import org.jspecify.annotations.Nullable;
-
 import io.quorate.base.ErrorCode;
 import io.quorate.base.SqlException;
 import io.quorate.language.syntax.Node;
@@ -17,12 +15,15 @@ import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Refuses the queries whose result depends on which row of a group is chosen, as ONLY_FULL_GROUP_BY does. */
 record GroupingRules(Statement.Select query, SelectList selectList, List<Node> groupBy, FromClause from) {
     /** {@code having} and {@code orderBy} have their aliases replaced. */
- void checkQuery(boolean grouped, @Nullable Node having, List<Statement.OrderItem> orderBy) {
- if (having != null) { checkHavingColumns(having, grouped); }
+    void checkQuery(boolean grouped, @Nullable Node having, List<Statement.OrderItem> orderBy) {
+        if (having != null) {
+            checkHavingColumns(having, grouped);
+        }
         if (!selectList.scope().getPlanning().onlyFullGroupBy()) {
             return;
         }
@@ -52,7 +53,8 @@ record GroupingRules(Statement.Select query, SelectList selectList, List<Node> g
 
     /** Outside aggregates, HAVING sees only the select list and the grouping columns, as do its subqueries if grouped. */
     private void checkHavingColumns(Node having, boolean grouped) {
-        Stream<Node> subqueries = grouped ? Stream.empty() : having.listNodes().stream().filter(Node::isSubquery);
+        Stream<Node> subqueries =
+                grouped ? Stream.empty() : having.listNodes().stream().filter(Node::isSubquery);
         List<Node> visible = Stream.of(selectList.listExpressions().stream(), groupBy.stream(), subqueries)
                 .flatMap(Function.identity())
                 .toList();
@@ -106,7 +108,7 @@ record GroupingRules(Statement.Select query, SelectList selectList, List<Node> g
     private List<Node> listDependentColumns() {
         List<Node> determined = new ArrayList<>(groupBy);
         JoinGroup group = from.createJoinGroup(query.selection().where());
-int previousCount;
+        int previousCount;
         do {
             previousCount = determined.size();
             addEqualColumns(group, determined);

@@ -7,11 +7,8 @@ import io.quorate.language.runtime.MemoryAccount;
 import io.quorate.language.runtime.StatementMemory;
 import io.quorate.schema.value.Numbers;
 import java.math.BigDecimal;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  */
 record HashLookup(PlanNode input, List<Expression> buildKeys, List<Expression> probeKeys, boolean mayRescan)
         implements PlanNode {
-    
 
     /** More scans of a table that exceeds the memory would take hours where an index takes seconds. */
     private static final int MAX_OVERFLOW_SCAN_COUNT = 32;
@@ -36,7 +32,7 @@ record HashLookup(PlanNode input, List<Expression> buildKeys, List<Expression> p
         private @Nullable RowHashTable table;
         private long bytes;
         private long runCount;
-private long scanCount;
+        private long scanCount;
     }
 
     @Override
@@ -60,7 +56,8 @@ private long scanCount;
                     "The hash table of a join or subquery exceeds limit=%d bytes; add an index on the compared columns"
                             .formatted(getMaxBytes(context)));
         }
-        return input.produceRows(context, row -> !key.equals(computeKey(buildKeys, row, context)) || consumer.test(row));
+        return input.produceRows(
+                context, row -> !key.equals(computeKey(buildKeys, row, context)) || consumer.test(row));
     }
 
     private static long getMaxBytes(ExecutionContext context) {
@@ -83,14 +80,15 @@ private long scanCount;
         });
         if (isComplete) {
             table.linkEntries();
- state.table = table;
+            state.table = table;
         } else {
             memory.addAttemptBytes(-state.bytes);
         }
     }
 
     private static long estimateKeyBytes(Object key) {
-        return RowHashTable.ENTRY_BYTES + (key instanceof List<?> values
+        return RowHashTable.ENTRY_BYTES
+                + (key instanceof List<?> values
                         ? MemoryAccount.estimateRowBytes(values.toArray())
                         : key instanceof Long ? 0 : MemoryAccount.estimateValueBytes(key));
     }
@@ -99,10 +97,10 @@ private long scanCount;
     private static @Nullable Object computeKey(
             List<Expression> keys, @Nullable Object[] row, ExecutionContext context) {
         if (keys.size() == 1) {
- Object value = keys.getFirst().evaluate(row, context);
- return value == null ? null : normalizeNumber(value);
- }
- @Nullable Object[] values = RowSource.evaluateAll(keys, row, context);
+            Object value = keys.getFirst().evaluate(row, context);
+            return value == null ? null : normalizeNumber(value);
+        }
+        @Nullable Object[] values = RowSource.evaluateAll(keys, row, context);
         for (int index = 0; index < values.length; index++) {
             Object value = values[index];
             if (value == null) {

@@ -2,7 +2,6 @@ package io.quorate.sql.plan;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link JoinGroup} whose conditions are bound, so that it knows which tables each needs. */
@@ -19,10 +18,12 @@ record JoinGraph(List<Member> members, List<Conjunct> conjuncts) {
     }
 
     static JoinGraph of(JoinGroup group, FromClause from) {
-        List<Conjunct> conjuncts = group.conditions().stream().map(condition -> Conjunct.of(condition, from)).toList();
+        List<Conjunct> conjuncts = group.conditions().stream()
+                .map(condition -> Conjunct.of(condition, from))
+                .toList();
         List<Member> members = new ArrayList<>();
         for (JoinGroup.Member member : group.members()) {
-JoinGraph optional = member.optional() == null ? null : of(member.optional(), from);
+            JoinGraph optional = member.optional() == null ? null : of(member.optional(), from);
             long readTables = optional == null ? 0 : optional.getReadTables() & ~member.tables();
             members.add(new Member(member.tables(), optional, member.predecessors() | readTables));
         }

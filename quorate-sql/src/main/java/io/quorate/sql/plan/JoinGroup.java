@@ -1,9 +1,8 @@
 package io.quorate.sql.plan;
 
-import java.util.Set;
-
 import io.quorate.language.syntax.Node;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +22,8 @@ record JoinGroup(List<Member> members, List<Condition> conditions) {
 
         /** Returns whether this compares its first operand with a list, a subquery, two bounds or a pattern. */
         boolean isListComparison() {
-            return node instanceof Node.InSubquery || (node instanceof Node.Call call && LIST_OPERATORS.contains(call.name()));
+            return node instanceof Node.InSubquery
+                    || (node instanceof Node.Call call && LIST_OPERATORS.contains(call.name()));
         }
 
         /** Returns whether the condition is never true if all columns of {@code tables} are NULL. */
@@ -32,7 +32,6 @@ record JoinGroup(List<Member> members, List<Condition> conditions) {
                     ? node.getChildren()
                     : isListComparison() ? node.getChildren().subList(0, 1) : listNotNullOperands();
             return operands.stream()
-                    
                     .mapToInt(scope::findPosition)
                     .anyMatch(position -> position >= 0 && (tables & 1L << from.findTableIndex(position)) != 0);
         }
@@ -89,11 +88,12 @@ record JoinGroup(List<Member> members, List<Condition> conditions) {
         return new JoinGroup(List.of(new Member(getTables(), this, 0)), List.of());
     }
 
-/** Replaces each outer join whose NULLs a condition rejects with an inner join, at every depth. */
+    /** Replaces each outer join whose NULLs a condition rejects with an inner join, at every depth. */
     JoinGroup simplifyOuterJoins(FromClause from) {
         for (int index = 0; index < members.size(); index++) {
             Member member = members.get(index);
-            if (member.optional != null && conditions.stream().anyMatch(condition -> condition.rejectsNulls(member.tables, from))) {
+            if (member.optional != null
+                    && conditions.stream().anyMatch(condition -> condition.rejectsNulls(member.tables, from))) {
                 // The conditions of its ON clause can now reject the NULLs of other members.
                 return new JoinGroup(members.subList(0, index), conditions)
                         .joinWith(member.optional, member.predecessors)
@@ -105,7 +105,8 @@ record JoinGroup(List<Member> members, List<Condition> conditions) {
                 members.stream()
                         .map(member -> member.optional == null
                                 ? member
-                                : new Member(member.tables, member.optional.simplifyOuterJoins(from), member.predecessors))
+                                : new Member(
+                                        member.tables, member.optional.simplifyOuterJoins(from), member.predecessors))
                         .toList(),
                 conditions);
     }

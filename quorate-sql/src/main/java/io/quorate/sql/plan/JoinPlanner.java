@@ -45,8 +45,7 @@ final class JoinPlanner {
         this.order = order;
         this.limited = limited;
         scope = from.getScope();
-        graph = JoinGraph.of(
-                from.createJoinGroup(where), from);
+        graph = JoinGraph.of(from.createJoinGroup(where), from);
         long[] orderTables = order.stream()
                 .mapToInt(item -> scope.findPosition(item.expression()))
                 .mapToLong(position -> position < 0 ? 0 : 1L << from.findTableIndex(position))
@@ -203,7 +202,9 @@ final class JoinPlanner {
             }
             Set<Conjunct> evaluated = Collections.newSetFromMap(new IdentityHashMap<>());
             pushed.stream().filter(JoinPlanner::isPushable).forEach(evaluated::add);
- if (inner instanceof HashLookup) { evaluated.addAll(keys.equalities()); }
+            if (inner instanceof HashLookup) {
+                evaluated.addAll(keys.equalities());
+            }
             return addFilters(
                     new NestedLoopJoin(outer, inner, offset, slot),
                     conjuncts.stream()
@@ -241,7 +242,7 @@ final class JoinPlanner {
                     if (operands.stream().noneMatch(operand -> operand.getKind() == TypeKind.JSON)) {
                         Comparison comparison = Comparison.of(operands, "=");
                         keys.equalities.add(conjunct);
-keys.build.add(comparison.createKey(operands.get(index)));
+                        keys.build.add(comparison.createKey(operands.get(index)));
                         keys.probe.add(comparison.createKey(operands.get(1 - index)));
                     }
                 }

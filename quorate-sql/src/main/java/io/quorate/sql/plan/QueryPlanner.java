@@ -1,7 +1,5 @@
 package io.quorate.sql.plan;
 
-import io.quorate.schema.TypeKind;
-
 import io.quorate.language.expression.Binding;
 import io.quorate.language.expression.ClientText;
 import io.quorate.language.expression.Conversions;
@@ -12,6 +10,7 @@ import io.quorate.language.syntax.Statement;
 import io.quorate.language.syntax.TableReference;
 import io.quorate.language.syntax.TableSource;
 import io.quorate.schema.ColumnType;
+import io.quorate.schema.TypeKind;
 import io.quorate.sql.access.AccessPath;
 import io.quorate.sql.access.AccessPlanner;
 import io.quorate.sql.access.AccessRequest;
@@ -65,12 +64,11 @@ public final class QueryPlanner {
 
         projection = new ArrayList<>();
         for (Node node : selectList.listExpressions()) {
-            addProjection(
-                    node, "field list", isStoredValue(node) ? UnaryOperator.identity() : outputConversion);
+            addProjection(node, "field list", isStoredValue(node) ? UnaryOperator.identity() : outputConversion);
         }
         outputs = List.copyOf(projection);
         Node havingNode = query.having() == null ? null : selectList.resolveHaving(query.having(), groupBy);
-having = havingNode == null ? null : aggregation.bindHaving(havingNode);
+        having = havingNode == null ? null : aggregation.bindHaving(havingNode);
         orderBy = query.selection().orderBy().stream()
                 .map(item -> new Statement.OrderItem(
                         selectList.resolveKey(item.expression(), true, "order clause"), item.descending()))
@@ -111,12 +109,14 @@ having = havingNode == null ? null : aggregation.bindHaving(havingNode);
     }
 
     /** Plans a query whose result MySQL passes on without a temporary table, so that a decimal keeps all its digits. */
- static QueryPlan planUnroundedQuery(Statement.Select query, PlanningContext planning, @Nullable Scope outerScope) {
+    static QueryPlan planUnroundedQuery(Statement.Select query, PlanningContext planning, @Nullable Scope outerScope) {
         return planQuery(query, planning, outerScope, false, QueryPlanner::retainDigits);
     }
 
     private static Expression retainDigits(Expression item) {
-        return item.evaluator() instanceof Evaluator.VariableScale ? Conversions.toOutput(item) : ClientText.guardOperand(item);
+        return item.evaluator() instanceof Evaluator.VariableScale
+                ? Conversions.toOutput(item)
+                : ClientText.guardOperand(item);
     }
 
     private static QueryPlan planQuery(
@@ -141,7 +141,8 @@ having = havingNode == null ? null : aggregation.bindHaving(havingNode);
     private boolean isStoredValue(Node node) {
         int position = scope.findPosition(node);
         return position >= 0
-                && (scope.getColumn(position).origin() != null || scope.getColumn(position).type().kind() != TypeKind.DECIMAL);
+                && (scope.getColumn(position).origin() != null
+                        || scope.getColumn(position).type().kind() != TypeKind.DECIMAL);
     }
 
     private void addProjection(Node node, String clause, UnaryOperator<Expression> conversion) {
@@ -344,7 +345,9 @@ having = havingNode == null ? null : aggregation.bindHaving(havingNode);
     }
 
     private boolean selectsWholeRow() {
-        return !aggregation.isGrouped() && outputs.stream().allMatch(Expression::isColumn) && selectList.listExpressions().stream()
+        return !aggregation.isGrouped()
+                && outputs.stream().allMatch(Expression::isColumn)
+                && selectList.listExpressions().stream()
                         .map(scope::findPosition)
                         .toList()
                         .equals(IntStream.range(0, scope.getEntries().size())

@@ -1,16 +1,15 @@
 package io.quorate.sql.plan;
 
-import io.quorate.language.syntax.Node;
-import io.quorate.language.syntax.Statement;
-import io.quorate.schema.TypeKind;
-
 import io.quorate.base.ErrorCode;
 import io.quorate.base.SqlException;
 import io.quorate.language.expression.Conversions;
 import io.quorate.language.expression.Expression;
 import io.quorate.language.expression.Types;
+import io.quorate.language.syntax.Node;
+import io.quorate.language.syntax.Statement;
 import io.quorate.language.syntax.TableSource;
 import io.quorate.schema.ColumnType;
+import io.quorate.schema.TypeKind;
 import io.quorate.sql.api.ResultColumn;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,7 +48,10 @@ sealed interface Relation {
         int mark = planning.references().getMark();
         int firstUseIndex = planning.tables().getUseCount();
         boolean isMerged = isMergedByMysql(derived, planning);
-List<QueryPlan> branches = derived.branches().stream().map(query -> isMerged ? QueryPlanner.planUnroundedQuery(query, planning, outerScope) : QueryPlanner.planNestedQuery(query, planning, outerScope))
+        List<QueryPlan> branches = derived.branches().stream()
+                .map(query -> isMerged
+                        ? QueryPlanner.planUnroundedQuery(query, planning, outerScope)
+                        : QueryPlanner.planNestedQuery(query, planning, outerScope))
                 .toList();
         boolean isCorrelated =
                 !planning.references().retainOuterReferences(mark, outerScope).isEmpty();
@@ -81,8 +83,9 @@ List<QueryPlan> branches = derived.branches().stream().map(query -> isMerged ? Q
                         false))
                 .toList();
         List<ColumnType> types = columns.stream().map(ResultColumn::type).toList();
-        List<PlanNode> sources =
-                branches.stream().map(branch -> convertColumns(branch, types, isMerged)).toList();
+        List<PlanNode> sources = branches.stream()
+                .map(branch -> convertColumns(branch, types, isMerged))
+                .toList();
         int distinctCount = derived.distinctBranchCount();
         List<PlanNode> parts = new ArrayList<>(sources.subList(distinctCount, sources.size()));
         if (distinctCount > 0) {
@@ -101,7 +104,9 @@ List<QueryPlan> branches = derived.branches().stream().map(query -> isMerged ? Q
                 && query.having() == null
                 && query.selection().limit() == null
                 && planning.assignedVariables().isEmpty()
-                && query.items().stream().noneMatch(item -> item.expression().containsNode(node -> node instanceof Node.Aggregate || node.isSubquery()));
+                && query.items().stream()
+                        .noneMatch(item -> item.expression()
+                                .containsNode(node -> node instanceof Node.Aggregate || node.isSubquery()));
     }
 
     /** A column of a table keeps its description outside a union. */
@@ -127,8 +132,11 @@ List<QueryPlan> branches = derived.branches().stream().map(query -> isMerged ? Q
                         .mapToObj(position -> {
                             ResultColumn source = branch.columns().get(position);
                             Expression column = Expression.ofColumn(source.type(), true, position);
-                            boolean keepsValue = source.origin() != null ? source.type().equals(types.get(position)) : isMerged && source.type().kind() == TypeKind.DECIMAL;
- return keepsValue ? column
+                            boolean keepsValue = source.origin() != null
+                                    ? source.type().equals(types.get(position))
+                                    : isMerged && source.type().kind() == TypeKind.DECIMAL;
+                            return keepsValue
+                                    ? column
                                     : Conversions.toOutput(Conversions.toCommonType(column, types.get(position)));
                         })
                         .toList());

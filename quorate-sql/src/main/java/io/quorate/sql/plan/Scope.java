@@ -204,7 +204,10 @@ public final class Scope {
     /** Returns whether {@code name} matches several columns, so that only a select list or GROUP BY can resolve it. */
     boolean isAmbiguous(Node.ColumnName name) {
         planning.binding().recordComparisons(entries.size());
-        return visiblePositions.stream().filter(position -> entries.get(position).matchesName(name)).count() > 1;
+        return visiblePositions.stream()
+                        .filter(position -> entries.get(position).matchesName(name))
+                        .count()
+                > 1;
     }
 
     /** Returns whether two nodes differ at most in how they spell the same columns. */

@@ -81,7 +81,9 @@ record SelectList(List<Statement.SelectItem> items, Scope scope) {
             return items.get(position.intValue() - 1).expression();
         }
         return replaceAliases(
-                key, column -> (key instanceof Node.ColumnName && (aliasFirst || scope.isAmbiguous(column))) || scope.findPosition(column) < 0);
+                key,
+                column -> (key instanceof Node.ColumnName && (aliasFirst || scope.isAmbiguous(column)))
+                        || scope.findPosition(column) < 0);
     }
 
     /** Resolves the names of a HAVING clause, in which a column of {@code groupBy} hides an alias. */
@@ -92,7 +94,8 @@ record SelectList(List<Statement.SelectItem> items, Scope scope) {
                 .toList();
         return replaceAliases(
                 new SelectList(groupColumns, scope).replaceAliases(having, scope::isAmbiguous),
-                column -> scope.isAmbiguous(column) || groupBy.stream().noneMatch(key -> scope.areEquivalent(key, column)));
+                column -> scope.isAmbiguous(column)
+                        || groupBy.stream().noneMatch(key -> scope.areEquivalent(key, column)));
     }
 
     /** Replaces each name that is an alias, and that {@code mayBeAlias} accepts, with the expression of its item. */

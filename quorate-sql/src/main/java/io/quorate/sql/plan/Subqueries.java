@@ -1,8 +1,5 @@
 package io.quorate.sql.plan;
 
-import io.quorate.language.expression.Types;
-import io.quorate.schema.value.EnumValue;
-
 import static java.util.Objects.requireNonNull;
 
 import io.quorate.base.ErrorCode;
@@ -15,6 +12,7 @@ import io.quorate.language.expression.EvaluationContext;
 import io.quorate.language.expression.Evaluator;
 import io.quorate.language.expression.Expression;
 import io.quorate.language.expression.KeySet;
+import io.quorate.language.expression.Types;
 import io.quorate.language.function.ExpressionBinder;
 import io.quorate.language.runtime.MemoryAccount;
 import io.quorate.language.runtime.StatementMemory;
@@ -22,6 +20,7 @@ import io.quorate.language.syntax.Node;
 import io.quorate.language.syntax.Statement;
 import io.quorate.schema.ColumnType;
 import io.quorate.schema.TypeKind;
+import io.quorate.schema.value.EnumValue;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -97,15 +96,21 @@ public final class Subqueries {
         PlanningContext planning = scope.getPlanning();
         int mark = planning.references().getMark();
         int previousVolatileCount = planning.binding().getVolatileCount();
-        QueryPlan plan = node instanceof Node.ScalarSubquery || (node instanceof Node.InSubquery && query.from() != null) ? QueryPlanner.planUnroundedQuery(query, planning, scope)
-                : QueryPlanner.planNestedQuery(node instanceof Node.Exists ? limitToOneRow(query) : query, planning, scope);
+        QueryPlan plan =
+                node instanceof Node.ScalarSubquery || (node instanceof Node.InSubquery && query.from() != null)
+                        ? QueryPlanner.planUnroundedQuery(query, planning, scope)
+                        : QueryPlanner.planNestedQuery(
+                                node instanceof Node.Exists ? limitToOneRow(query) : query, planning, scope);
         List<ColumnReferences.Reference> references = planning.references().retainOuterReferences(mark, scope);
         boolean isVolatile = planning.binding().getVolatileCount() != previousVolatileCount;
         boolean constant = references.isEmpty() && !isVolatile;
         long maxRowCount = node instanceof Node.Exists ? 1 : node instanceof Node.ScalarSubquery ? 2 : Long.MAX_VALUE;
         // As in MySQL, EXISTS does not evaluate the select list.
- PlanNode rows = node instanceof Node.Exists && query.from() != null && plan.rows() instanceof PlanNode.Project project ? project.input() : plan.rows();
- Expression values = new Expression(
+        PlanNode rows =
+                node instanceof Node.Exists && query.from() != null && plan.rows() instanceof PlanNode.Project project
+                        ? project.input()
+                        : plan.rows();
+        Expression values = new Expression(
                         plan.columns().getFirst().type(),
                         true,
                         constant,
@@ -121,7 +126,10 @@ public final class Subqueries {
     /** Lets the planner and the read-ahead of a scan know that EXISTS ends with the first row. */
     private static Statement.Select limitToOneRow(Statement.Select query) {
         Statement.Selection selection = query.selection();
-        return selection.limit() != null ? query : query.withSelection(new Statement.Selection(selection.where(), selection.orderBy(), Node.Literal.of(1L), null));
+        return selection.limit() != null
+                ? query
+                : query.withSelection(
+                        new Statement.Selection(selection.where(), selection.orderBy(), Node.Literal.of(1L), null));
     }
 
     /** {@code rowSlot} is that of {@link #bindValues}. */
@@ -152,11 +160,14 @@ public final class Subqueries {
                 return scalar.mapEvaluator(Evaluator.Converted::new);
             }
             if (query.from() != null && column.getKind().isEnumOrSet()) {
- // MySQL returns the label, which has no index as its number or order.
- ColumnType text = Types.findCommonType(List.of(column), scope.getPlanning().binding().getConnectionCollation(), "SELECT");
- return scalar.mapValue(text, (value, _) -> ((EnumValue) value).label()).withCoercibility(Coercibility.IMPLICIT);
- }
- if (isHexadecimal) { return scalar.withCoercibility(Coercibility.HEXADECIMAL);
+                // MySQL returns the label, which has no index as its number or order.
+                ColumnType text = Types.findCommonType(
+                        List.of(column), scope.getPlanning().binding().getConnectionCollation(), "SELECT");
+                return scalar.mapValue(text, (value, _) -> ((EnumValue) value).label())
+                        .withCoercibility(Coercibility.IMPLICIT);
+            }
+            if (isHexadecimal) {
+                return scalar.withCoercibility(Coercibility.HEXADECIMAL);
             }
             if (column.getKind().isTemporal()) {
                 return query.from() != null

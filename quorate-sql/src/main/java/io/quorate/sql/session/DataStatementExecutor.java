@@ -1,7 +1,6 @@
 package io.quorate.sql.session;
 
 import io.quorate.base.ErrorCode;
-
 import io.quorate.base.SqlException;
 import io.quorate.commit.CommitService;
 import io.quorate.language.runtime.Suspension;
