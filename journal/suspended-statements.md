@@ -59,7 +59,7 @@ and a blocked loop delays all its connections. Direct reads say nothing about th
 
 - A recorded MySQL script got error 1467. A reservation that ends at the maximum of its column was not recognized as the one that the next attempt asks for. Reservations now store the requested count.
 - One test has an event loop of its own, which the test reader did not know.
-- `TableLockTest.grantsGlobalLockOnceSubmittedWritesAreApplied` can fail in that mode, because it assumes that `DELETE FROM t` has submitted its entry when its first attempt returns. It moves to a worker there, as it did on any disk-bound store.
+- `TableLockTest.grantsGlobalLockOnceSubmittedWritesAreApplied` assumed that `DELETE FROM t` has submitted its entry when its first attempt returns, but it moves to a worker in that mode. The test now waits for the submission, and keeps its assertions.
 
 `DiskReadDetectorTest` changed with the thresholds, and now checks both directions with their own signals. `WorkerSlotsTest` calls the renamed method.
 

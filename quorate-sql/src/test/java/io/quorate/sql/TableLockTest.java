@@ -2,6 +2,7 @@ package io.quorate.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorate.testing.Polling;
 import io.quorate.transaction.TableHold;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -65,6 +66,7 @@ class TableLockTest extends EngineTestBase {
     void grantsGlobalLockOnceSubmittedWritesAreApplied() {
         log.pauseCommits();
         var write = second.startStatement("DELETE FROM t");
+        Polling.waitUntil("the write is submitted", () -> log.getPendingCount() == 1);
         var lock = first.startStatement(GLOBAL_LOCK);
         assertNoReply(write, lock);
         log.resumeCommits();
