@@ -21,11 +21,13 @@ Each file records one design decision: the problem, the options with their figur
 - [Why writes collapse at 10 million rows on one machine](collapse-at-10-million-rows.md)
 - [Collation keys](collations.md)
 - [The commit path and the failover gap](commit-path.md)
+- [The cost of compactions](compaction-cost.md)
 - [Finding nodes that differ](consistency-check.md)
 - [Where a conversion gets its version](conversion-version.md)
 - [What the fixes of 0.2.0 cost](cost-of-0.2.0.md)
 - [Parsing DDL](ddl-parser.md)
 - [One policy for the disk](disk-budget.md)
+- [One scheduler for background disk I/O](disk-scheduler.md)
 - [The time estimate of a dry run](dry-run-estimate.md)
 - [The durable log](durable-log.md)
 - [Acknowledging a write before it is applied](early-acknowledgement.md)

@@ -54,7 +54,10 @@ Only the last needed 4 GiB, and only at times. The reserve is now 1.5 GiB, and g
 never smaller than before while the space is needed. A fixed 1.5 GiB would have let a bulk load fill the disk until level 0 could not be compacted.
 
 By the figures above, the nodes now have 11,868 to 12,831 MiB for that build, and at its estimated peak 2.1 GiB more than the level at which they release the log of absent
-members. The estimate and the log's retention were left alone: retained log already counts as free for a build. This is computed; the run has not been repeated.
+members. The estimate and the log's retention were left alone: retained log already counts as free for a build. In the next such run the migration was admitted and finished, with at least 5.8 GiB free on four nodes. On the fifth,
+[compactions were far behind](compaction-cost.md), so its reserve grew to 4 GiB and it deleted its build.
+
+That node then asked for a snapshot that could not fit, from one source after another twice a second, and each kept a checkpoint for it. It now releases those, and waits for space or for 15 s.
 
 A compaction that starved for more than 5 s could also cause the deletion of a build by its temporary output. That threshold now has the same credit as the one for growth.
 

@@ -71,8 +71,8 @@ limiter's period is therefore 4 ms.
 
 ## Measurements
 
-With 32 million rows on five separate machines at peak load (297387df, one run, together with other changes), the migration finished for the first time. The scheduler's rates at its end were 190 to 850 MiB/s,
-above what the builds used; processors were the limit. The files of four nodes peaked at 17.4 to 17.8 GiB, or 2.1 to 2.2 times the loaded table. The fifth, with its [backlog](compaction-cost.md), reached 19.0 GiB, or 2.3 times.
+With 32 million rows on five separate machines at peak load (297387df, one run, together with other changes), the migration finished for the first time. The scheduler's rates after it were 190 to 850 MiB/s;
+those during it were not recorded, and the processors were saturated. The files of four nodes peaked at 17.4 to 17.8 GiB, or 2.1 to 2.2 times the loaded table. The fifth, with its [backlog](compaction-cost.md), reached 19.0 GiB, or 2.3 times.
 
 **The scheduler's own effect on write p99 is not measured yet.** `bin/measure-disk` prints the main job's latencies beside the device's counters. Commits 3811d52e and 45c1f6ae are the pair without and with the scheduler for
 10 million rows, and d60d6ba9 and 291dab43 the pair without and with its limit for the cold setting.
