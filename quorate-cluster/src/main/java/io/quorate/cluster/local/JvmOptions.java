@@ -95,10 +95,11 @@ public final class JvmOptions {
     /** The standard output is the pipe to the node, so the JVM must not print to it. */
     private static final List<String> BUILD_WORKER = List.of(
             "-XX:+UseSerialGC",
-            "-Xms24m",
-            "-Xmn8m",
+            "-Xms32m",
+            "-Xmn16m",
             "-XX:MetaspaceSize=64m",
-            "-XX:CICompilerCount=2",
+            // A compiler thread gets as little of a busy machine as each task, which runs slow code meanwhile.
+            "-XX:CICompilerCount=4",
             "--enable-native-access=ALL-UNNAMED",
             "-Xlog:disable",
             "-XX:+DisplayVMOutputToStderr");

@@ -28,7 +28,7 @@ public final class BuildWorkers {
         long heapBytes = memoryBytes - JVM_OVERHEAD_BYTES;
         return new WorkerSettings(
                 JvmOptions.createWorkerCommand(WorkerMain.class, heapBytes),
-                WorkerMain.computeMaxTaskCount(heapBytes, threadCount),
+                threadCount,
                 Math.clamp(FLOOR_SHARE * processorCount, MIN_FLOOR_PROCESSOR_COUNT, MAX_FLOOR_PROCESSOR_COUNT),
                 MIN_TABLE_BYTES);
     }

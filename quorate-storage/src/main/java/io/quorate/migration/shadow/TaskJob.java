@@ -5,6 +5,7 @@ import io.quorate.base.ByteWriter;
 import io.quorate.migration.pacing.Throttle.WorkMeter;
 import io.quorate.migration.sort.RunReader;
 import io.quorate.migration.sort.SortBuffer;
+import io.quorate.migration.sort.SortedRun;
 import io.quorate.platform.FileAccess;
 import io.quorate.schema.ConversionVersion;
 import io.quorate.schema.DefinitionCodec;
@@ -12,9 +13,11 @@ import io.quorate.schema.codec.ValueCheck;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.ZoneId;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Runs the tasks of one build as functions of their {@link TaskInput}, in any process. Thread-safe. */
 final class TaskJob {
@@ -26,6 +29,9 @@ final class TaskJob {
     private final FileAccess fileAccess;
     private final RunReader runReader = new RunReader();
     private final Queue<SortBuffer[]> idleBuffers = new ConcurrentLinkedQueue<>();
+
+    /** The most that the buffers of a finished scan have taken, or 0. */
+    private final AtomicLong maxSortBytes = new AtomicLong();
 
     TaskJob(ShadowLayout layout, BuildLimits limits, FileAccess fileAccess) {
         this(layout, new Limits(limits.maxFileBytes(), limits.sortBufferBytes(), limits.maxTaskSuspects()), fileAccess);
@@ -105,7 +111,18 @@ final class TaskJob {
 
     /** {@code buffers} must be empty. */
     void releaseSortBuffers(SortBuffer[] buffers) {
+        maxSortBytes.accumulateAndGet(
+                Arrays.stream(buffers).mapToLong(SortBuffer::getCapacityBytes).sum(), Math::max);
         idleBuffers.add(buffers);
+    }
+
+    /** Returns the heap that the buffers of a task are expected to take. The first scans assume the worst case. */
+    long estimateBufferBytes(TaskInput input) {
+        if (input.task().kind() != Task.Kind.SCAN) {
+            return input.runs().stream().mapToLong(SortedRun::maxFrameBytes).sum();
+        }
+        long measuredBytes = maxSortBytes.get();
+        return measuredBytes > 0 ? measuredBytes : 2 * limits.sortBufferBytes();
     }
 
     /** Leaves their memory to the merges, which follow the scan. */

@@ -1,34 +1,52 @@
 package io.quorate.migration.shadow;
 
+import io.quorate.migration.pacing.Throttle.WorkMeter;
 import io.quorate.migration.worker.WorkerJob;
 import io.quorate.migration.worker.WorkerServer;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Semaphore;
 
-/** The entry point of a node's worker process, which runs the tasks of builds. */
+/**
+ * The entry point of a node's worker process. On a busy machine each idle-class thread gets only a fifth of a processor,
+ * so it runs as many tasks at once as fit in its heap.
+ */
 public final class WorkerMain {
-    /** The arrays of a sort buffer take up to twice its entries, and the task's input as much again. */
-    private static final int SORT_BUFFERS_PER_TASK = 3;
+    /** The rest is the young generation, the definitions, and arrays that are being grown. */
+    private static final double TASK_HEAP_SHARE = 0.6;
+
+    /** Blocks, indexes and filters of the table files. */
+    private static final long TASK_OVERHEAD_BYTES = 1 << 20;
+
+    private final int taskHeapKib =
+            (int) (TASK_HEAP_SHARE * Runtime.getRuntime().maxMemory() / 1024);
+    private final Semaphore freeKib = new Semaphore(taskHeapKib, true);
 
     private WorkerMain() {}
 
     public static void main(String[] arguments) {
-        WorkerServer.serveNode(WorkerMain::decodeJob);
+        WorkerServer.serveNode(new WorkerMain()::decodeJob);
     }
 
-    /** In the node: returns how many of its {@code workerCount} concurrent tasks fit in the worker's heap. */
-    public static int computeMaxTaskCount(long heapBytes, int workerCount) {
-        long taskBytes =
-                SORT_BUFFERS_PER_TASK * BuildLimits.createDefault(workerCount).sortBufferBytes();
-        return Math.clamp(heapBytes / taskBytes, 1, workerCount);
-    }
-
-    private static WorkerJob decodeJob(byte[] encoded) {
+    private WorkerJob decodeJob(byte[] encoded) {
         TaskJob job = TaskJob.decode(encoded);
-        return new WorkerJob(job.getFileAccess(), (encodedInput, outputDirectory, meter) -> {
-            TaskInput input = TaskInput.decode(encodedInput);
-            if (!input.runs().isEmpty()) {
-                job.discardSortBuffers();
-            }
+        return new WorkerJob(
+                job.getFileAccess(), (input, outputDirectory, meter) -> runTask(job, input, outputDirectory, meter));
+    }
+
+    private byte[] runTask(TaskJob job, byte[] encodedInput, Path outputDirectory, WorkMeter meter) throws IOException {
+        TaskInput input = TaskInput.decode(encodedInput);
+        if (!input.runs().isEmpty()) {
+            job.discardSortBuffers();
+        }
+        // The input is held both encoded and decoded.
+        long taskBytes = TASK_OVERHEAD_BYTES + 2L * encodedInput.length + job.estimateBufferBytes(input);
+        int taskKib = Math.clamp(taskBytes / 1024, 1, taskHeapKib);
+        freeKib.acquireUninterruptibly(taskKib);
+        try {
             return job.runTask(input, outputDirectory, meter).encode();
-        });
+        } finally {
+            freeKib.release(taskKib);
+        }
     }
 }

@@ -52,6 +52,11 @@ public final class SortBuffer implements EntrySink {
         data.reserve(-data.length() & (ALIGNMENT - 1));
     }
 
+    /** Returns the size of the arrays, which never shrink. */
+    public long getCapacityBytes() {
+        return data.array().length + (long) Long.BYTES * order.length;
+    }
+
     public boolean isEmpty() {
         return entryCount == 0;
     }

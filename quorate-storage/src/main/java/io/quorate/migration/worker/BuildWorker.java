@@ -225,9 +225,9 @@ public final class BuildWorker implements AutoCloseable {
             synchronized (BuildWorker.this) {
                 switch (message) {
                     case Hello _ -> handleInput(new TaskDispatcher.WorkerReady());
-                    case TaskDone(long taskId, byte[] result) -> {
+                    case TaskDone(long taskId, byte[] result, long taskNanos) -> {
                         receivedResult = result;
-                        handleInput(new TaskDispatcher.WorkerAnswered(taskId, true));
+                        handleInput(new TaskDispatcher.WorkerAnswered(taskId, true, taskNanos));
                         receivedResult = null;
                     }
                     case TaskFailed(long taskId, String error) -> {
@@ -235,7 +235,7 @@ public final class BuildWorker implements AutoCloseable {
                         if (task != null && !task.result().isDone()) {
                             LOG.info("the node repeats a task that has failed in the build worker: {}", error);
                         }
-                        handleInput(new TaskDispatcher.WorkerAnswered(taskId, false));
+                        handleInput(new TaskDispatcher.WorkerAnswered(taskId, false, 0));
                     }
                     default -> throw new IOException("unexpected message " + message);
                 }

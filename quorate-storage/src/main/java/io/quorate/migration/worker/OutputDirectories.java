@@ -1,6 +1,5 @@
 package io.quorate.migration.worker;
 
-import io.quorate.platform.BackgroundScheduler;
 import io.quorate.platform.Directories;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -8,6 +7,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.UUID;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,6 +21,9 @@ final class OutputDirectories {
 
     private final Path root;
     private final String namePrefix = UUID.randomUUID() + "-";
+
+    private final Executor deletionThread = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("worker-cleanup").daemon().factory());
 
     OutputDirectories(Path root) {
         this.root = root.toAbsolutePath();
@@ -56,8 +60,7 @@ final class OutputDirectories {
     }
 
     void deleteDirectoryLater(long taskId) {
-        BackgroundScheduler.createWorker(() -> deleteDirectory(resolveDirectory(taskId)))
-                .start();
+        deletionThread.execute(() -> deleteDirectory(resolveDirectory(taskId)));
     }
 
     private static void deleteDirectory(Path directory) {

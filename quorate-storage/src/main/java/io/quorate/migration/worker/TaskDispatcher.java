@@ -16,23 +16,27 @@ import java.util.TreeSet;
  * Decides where each task runs, and when the worker process starts and stops (journal/build-worker.md). It has no I/O,
  * threads or clock: the caller executes the effects and reports what happens as inputs. Not thread-safe.
  *
- * <p>The tasks are entitled to a floor of processor time. While the worker gets less, the node takes over the oldest task,
- * for which the build waits. A starved, a stopped and a hanging worker are thus one case.
+ * <p>The tasks are entitled to a floor of processor time, toward which only accepted results count. While they are below
+ * it, the node runs new tasks itself. If that is not enough, it takes over those of the worker, the newest first, which
+ * wastes the least. A starved, a stopped and a hanging worker are thus one case.
  *
  * <p>Invariant: each added task gets exactly one {@link AcceptResult} or {@link RunInNode}, and each sent task exactly one
  * {@link AcceptResult} or {@link DiscardOutput}. The latter comes only once the worker can no longer write that output.
  */
 final class TaskDispatcher {
-    static final long TAKEOVER_DEFICIT_NANOS = MILLISECONDS.toNanos(250);
+    // How far behind its floor a build must be for the node to take a task.
+    private static final long NEW_TASK_LAG_NANOS = MILLISECONDS.toNanos(250);
+    private static final long SENT_TASK_LAG_NANOS = SECONDS.toNanos(1);
+    private static final long MAX_LAG_NANOS = SECONDS.toNanos(2);
 
-    /** Time above the floor is credited up to this, so that a burst of requests causes no takeover. */
-    private static final long MAX_SURPLUS_NANOS = MILLISECONDS.toNanos(500);
+    /** The lead that a build can save, and that a new worker gets, so that a burst of requests causes no takeover. */
+    private static final long MAX_LEAD_NANOS = SECONDS.toNanos(2);
 
-    /** One task is entitled to this share of a processor, and gets it in the node ({@code ProcessorFloor}). */
+    /** One task gets at least this share of a processor in the node ({@code ProcessorFloor}). */
     private static final double PROCESSORS_PER_TASK = 0.5;
 
     /** A frozen process seems to wait for the disk, so that excuses it only for this long after it last ran. */
-    private static final long MAX_DISK_WAIT_NANOS = SECONDS.toNanos(2);
+    private static final long MAX_DISK_WAIT_NANOS = SECONDS.toNanos(1);
 
     static final long BLOCKED_TIMEOUT_NANOS = SECONDS.toNanos(10);
     static final long IDLE_TIMEOUT_NANOS = SECONDS.toNanos(10);
@@ -53,7 +57,7 @@ final class TaskDispatcher {
 
     record WorkerReady() implements Input {}
 
-    record WorkerAnswered(long taskId, boolean hasResult) implements Input {}
+    record WorkerAnswered(long taskId, boolean hasResult, long processorNanos) implements Input {}
 
     /** The process could not start, has closed its pipe, or has broken the protocol. It may still exist. */
     record WorkerFailed(String reason) implements Input {}
@@ -103,7 +107,13 @@ final class TaskDispatcher {
     private WorkerState workerState = WorkerState.ABSENT;
     private long nowNanos;
     private long tickNanos;
-    private long deficitNanos;
+
+    /** The time since the last tick in which there were tasks. */
+    private long busyNanos;
+
+    /** The processor time that the build lacks; negative if it is ahead of its floor. */
+    private double deficitNanos;
+
     private long lastRunNanos;
     private long lastUseNanos;
     private long blockedNanos;
@@ -123,20 +133,23 @@ final class TaskDispatcher {
     }
 
     List<Effect> handleInput(Input input, long timeNanos) {
+        if (!pendingTasks.isEmpty() || !takenOverTasks.isEmpty()) {
+            busyNanos += timeNanos - nowNanos;
+        }
         nowNanos = timeNanos;
         switch (input) {
             case TaskAdded(long taskId) -> pendingTasks.add(taskId);
             case TaskWithdrawn(long taskId) -> moveToNode(taskId);
             case TaskClosed(long taskId, long processorNanos) -> {
                 takenOverTasks.remove(taskId);
-                addDeficit(-processorNanos);
+                addDeficit((double) -processorNanos);
             }
             case WorkerReady _ -> {
                 if (workerState == WorkerState.STARTING) {
                     workerState = WorkerState.READY;
                 }
             }
-            case WorkerAnswered(long taskId, boolean hasResult) -> recordAnswer(taskId, hasResult);
+            case WorkerAnswered answer -> recordAnswer(answer);
             case WorkerFailed(String reason) -> recordFailure(reason);
             case WorkerExited _ -> recordExit();
             case Tick(long processorNanos, Activity activity) -> recordTick(processorNanos, activity);
@@ -147,13 +160,15 @@ final class TaskDispatcher {
         return result;
     }
 
-    private void recordAnswer(long taskId, boolean hasResult) {
+    private void recordAnswer(WorkerAnswered answer) {
+        long taskId = answer.taskId();
         if (!unansweredTasks.remove(taskId)) {
             recordFailure("it has answered task_id=" + taskId + ", which it was not sent");
             return;
         }
         blockedNanos = 0;
-        if (hasResult && pendingTasks.remove(taskId)) {
+        if (answer.hasResult() && pendingTasks.remove(taskId)) {
+            addDeficit((double) -answer.processorNanos());
             effects.add(new AcceptResult(taskId));
         } else {
             effects.add(new DiscardOutput(taskId));
@@ -188,9 +203,8 @@ final class TaskDispatcher {
             lastRunNanos = nowNanos;
         }
         boolean isExcused = activity == Activity.WAITING_FOR_DISK && nowNanos - lastRunNanos < MAX_DISK_WAIT_NANOS;
-        double entitledProcessors =
-                isExcused ? 0 : Math.min(floorProcessorCount, PROCESSORS_PER_TASK * pendingTasks.size());
-        addDeficit((long) (intervalNanos * entitledProcessors) - processorNanos);
+        addDeficit(isExcused ? 0 : busyNanos * floorProcessorCount);
+        busyNanos = 0;
 
         boolean isAnswerDue = workerState == WorkerState.STARTING || !unansweredTasks.isEmpty();
         if (isAnswerDue && !isExcused && activity != Activity.RUNNABLE) {
@@ -205,8 +219,9 @@ final class TaskDispatcher {
         }
     }
 
-    private void addDeficit(long nanos) {
-        deficitNanos = Math.clamp(deficitNanos + nanos, -MAX_SURPLUS_NANOS, 2 * TAKEOVER_DEFICIT_NANOS);
+    private void addDeficit(double nanos) {
+        deficitNanos = Math.clamp(
+                deficitNanos + nanos, -floorProcessorCount * MAX_LEAD_NANOS, floorProcessorCount * MAX_LAG_NANOS);
     }
 
     private void dispatchTasks() {
@@ -221,13 +236,16 @@ final class TaskDispatcher {
         if (workerState == WorkerState.ABSENT) {
             workerState = WorkerState.STARTING;
             blockedNanos = 0;
+            deficitNanos = -floorProcessorCount * MAX_LEAD_NANOS;
             lastRunNanos = nowNanos;
             effects.add(new StartWorker());
         }
-        if (deficitNanos >= TAKEOVER_DEFICIT_NANOS
+        long newestId = pendingTasks.getLast();
+        long lagNanos = unansweredTasks.contains(newestId) ? SENT_TASK_LAG_NANOS : NEW_TASK_LAG_NANOS;
+        if (deficitNanos >= floorProcessorCount * lagNanos
                 && takenOverTasks.size() * PROCESSORS_PER_TASK < floorProcessorCount) {
-            takenOverTasks.add(pendingTasks.getFirst());
-            moveToNode(pendingTasks.getFirst());
+            takenOverTasks.add(newestId);
+            moveToNode(newestId);
         }
         for (long taskId : pendingTasks) {
             if (workerState == WorkerState.READY

@@ -18,7 +18,7 @@ sealed interface WorkerMessage {
     record CancelTask(long taskId) implements WorkerMessage {}
 
     @SuppressWarnings("ArrayRecordComponent")
-    record TaskDone(long taskId, byte[] result) implements WorkerMessage {}
+    record TaskDone(long taskId, byte[] result, long processorNanos) implements WorkerMessage {}
 
     record TaskFailed(long taskId, String error) implements WorkerMessage {}
 
@@ -39,9 +39,10 @@ sealed interface WorkerMessage {
                 writer.writeString(outputDirectory.toString());
             }
             case CancelTask(long taskId) -> writer.writeLong(taskId);
-            case TaskDone(long taskId, byte[] result) -> {
+            case TaskDone(long taskId, byte[] result, long processorNanos) -> {
                 writer.writeLong(taskId);
                 writer.writeSizedBytes(result);
+                writer.writeLong(processorNanos);
             }
             case TaskFailed(long taskId, String error) -> {
                 writer.writeLong(taskId);
@@ -70,7 +71,7 @@ sealed interface WorkerMessage {
                         reader.readSizedBytes(),
                         Path.of(reader.readString()));
             case "CancelTask" -> new CancelTask(reader.readLong());
-            case "TaskDone" -> new TaskDone(reader.readLong(), reader.readSizedBytes());
+            case "TaskDone" -> new TaskDone(reader.readLong(), reader.readSizedBytes(), reader.readLong());
             case "TaskFailed" -> new TaskFailed(reader.readLong(), reader.readString());
             case "Usage" -> new Usage(IoBudget.Kind.valueOf(reader.readString()), reader.readLong());
             case "Grant" -> new Grant(IoBudget.Kind.valueOf(reader.readString()), reader.readLong(), reader.readInt());

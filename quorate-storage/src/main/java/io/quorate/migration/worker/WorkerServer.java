@@ -10,6 +10,7 @@ import io.quorate.migration.worker.WorkerMessage.TaskDone;
 import io.quorate.migration.worker.WorkerMessage.TaskFailed;
 import io.quorate.platform.BackgroundScheduler;
 import io.quorate.platform.IdleProcess;
+import io.quorate.platform.ThreadUsage;
 import java.io.EOFException;
 import java.io.FileDescriptor;
 import java.io.FileInputStream;
@@ -83,7 +84,9 @@ public final class WorkerServer {
         try (WorkMeter meter = throttle.startAdmittedTask()) {
             WorkerJob job = getJob(task.job());
             throttle.setFileAccess(job.fileAccess());
-            return new TaskDone(task.taskId(), job.function().runTask(task.input(), task.outputDirectory(), meter));
+            long startNanos = ThreadUsage.readProcessorNanos();
+            byte[] result = job.function().runTask(task.input(), task.outputDirectory(), meter);
+            return new TaskDone(task.taskId(), result, ThreadUsage.readProcessorNanos() - startNanos);
         } catch (IOException | RuntimeException e) {
             return new TaskFailed(task.taskId(), e.toString());
         } finally {

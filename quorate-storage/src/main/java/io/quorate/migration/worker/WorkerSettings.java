@@ -8,7 +8,7 @@ import java.util.List;
  * How a node uses its worker process.
  *
  * @param command starts a JVM that calls {@link WorkerServer#serveNode}
- * @param maxTaskCount the most tasks that the worker's heap holds at once
+ * @param maxTaskCount the most tasks that the worker has at once
  * @param floorProcessorCount the processor time below which the node takes over tasks
  * @param minTableBytes the size of the smallest table whose build uses the worker
  */

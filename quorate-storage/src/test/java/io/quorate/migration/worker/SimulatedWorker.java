@@ -25,7 +25,7 @@ import java.util.TreeSet;
 
 /** A build with an ordered window of tasks, its node and a worker process, in simulated time. It checks every effect. */
 final class SimulatedWorker {
-    static final int MAX_WORKER_TASK_COUNT = 3;
+    static final int MAX_WORKER_TASK_COUNT = 6;
     static final double FLOOR_PROCESSOR_COUNT = 0.8;
     static final long TASK_NANOS = Duration.ofMillis(40).toNanos();
 
@@ -99,6 +99,11 @@ final class SimulatedWorker {
         List.copyOf(undecidedTasks).forEach(taskId -> handleInput(new TaskDispatcher.TaskWithdrawn(taskId)));
     }
 
+    /** Includes the tasks that wait to be recorded after an earlier one. */
+    long countFinishedTasks() {
+        return recordedTaskCount + finishedTasks.size();
+    }
+
     boolean hasProcess() {
         return exists;
     }
@@ -131,7 +136,7 @@ final class SimulatedWorker {
             unsampledNanos += processorNanos;
             for (long taskId : advanceTasks(workerRemainingNanos, processorNanos / workerRemainingNanos.size())) {
                 workerRemainingNanos.remove(taskId);
-                handleInput(new TaskDispatcher.WorkerAnswered(taskId, !failsTasks));
+                handleInput(new TaskDispatcher.WorkerAnswered(taskId, !failsTasks, TASK_NANOS));
             }
         }
     }

@@ -58,13 +58,13 @@ class TaskDispatcherTest {
 
     @ParameterizedTest
     @MethodSource("listHalts")
-    void keepsTheFloorWithTheOldestTasksWhileTheWorkerDoesNotRun(Condition condition) {
+    void keepsTheFloorWhileTheWorkerDoesNotRun(Condition condition) {
         simulation.runFor(ofSeconds(2));
         simulation.condition = condition;
         simulation.runFor(ofSeconds(4));
 
-        assertThat(measureProcessors(ofSeconds(5))).isBetween(0.9 * FLOOR_PROCESSOR_COUNT, 1.1 * FLOOR_PROCESSOR_COUNT);
-        assertThat(simulation.nodeTaskIds).isSorted();
+        // The node also makes up for the 0.75 s by which it has waited longer for the tasks in the worker.
+        assertThat(measureProcessors(ofSeconds(5))).isBetween(FLOOR_PROCESSOR_COUNT, 1.2 * FLOOR_PROCESSOR_COUNT);
         assertThat(measureProcessors(ofMinutes(1))).isGreaterThan(0.9 * FLOOR_PROCESSOR_COUNT);
         assertThat(simulation.failureCount > 0).isEqualTo(condition.activity() != Activity.RUNNABLE);
     }
@@ -72,7 +72,10 @@ class TaskDispatcherTest {
     @Test
     void addsOnlyWhatTheWorkerLacksAndStopsWhenItRecovers() {
         simulation.condition = new Condition(0.5, Activity.RUNNABLE);
-        simulation.runFor(ofMinutes(1));
+        simulation.runFor(ofSeconds(15));
+        simulation.nodeTaskIds.clear();
+        assertThat(measureProcessors(ofMinutes(1)))
+                .isBetween(0.97 * FLOOR_PROCESSOR_COUNT, 1.03 * FLOOR_PROCESSOR_COUNT);
         assertThat(simulation.nodeTaskIds.size() * TASK_NANOS / 60e9).isBetween(0.25, 0.35);
 
         simulation.condition = Condition.HEALTHY;
@@ -117,10 +120,10 @@ class TaskDispatcherTest {
         simulation.assertNothingRemains();
     }
 
-    /** Returns the processors whose work the build has recorded. */
+    /** Returns the processors whose work is complete. */
     private double measureProcessors(Duration duration) {
-        long previousCount = simulation.recordedTaskCount;
+        long previousCount = simulation.countFinishedTasks();
         simulation.runFor(duration);
-        return (double) (simulation.recordedTaskCount - previousCount) * TASK_NANOS / duration.toNanos();
+        return (double) (simulation.countFinishedTasks() - previousCount) * TASK_NANOS / duration.toNanos();
     }
 }
