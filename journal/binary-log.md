@@ -64,3 +64,4 @@ An admin who dumps a replica needs `--set-gtid-purged=OFF`. Accepting the lock t
 
 - `AbsenceIT` waits for the smallest log, so its cluster sets `binlog_retention_hours: 0`.
 - `MysqldumpIT` resets the GTIDs of MySQL before each case, because a dump of a group now sets `gtid_purged`, which must not overlap.
+- `FullDiskIT` waits between cases until earlier data is gone. It now shrinks the disks first, so the retained log must yield.

@@ -69,6 +69,8 @@ class FullDiskIT {
                 "DROP DATABASE IF EXISTS shop",
                 "CREATE DATABASE shop",
                 "CREATE TABLE shop.items (id INT PRIMARY KEY, content LONGBLOB)");
+        // The binary log of an earlier test on larger disks must yield.
+        setCapacities(2 * CAPACITY_BYTES);
         for (NodeConfig node : CLUSTER.getConfig().listNodes()) {
             waitUntil("the earlier data is deleted", () -> measureUsedBytes(node) < CAPACITY_BYTES * 3 / 4);
         }
