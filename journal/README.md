@@ -45,6 +45,7 @@ Each file records one design decision: the problem, the options with their figur
 - [DDL on the source during an import](import-ddl.md)
 - [Waits and retries of an import](import-waits.md)
 - [Import from a running MySQL server](import.md)
+- [Joins and subqueries](joins.md)
 - [Applying an entry of any size](large-entries.md)
 - [Tables larger than memory](large-tables.md)
 - [Large transactions and false promotions](large-transactions.md)
@@ -87,6 +88,7 @@ Each file records one design decision: the problem, the options with their figur
 - [SQL execution](sql-execution.md)
 - [Row locks and pending images](sql-locking.md)
 - [One grammar instead of Druid](sql-parser.md)
+- [One class admits a statement's tables](statement-admission.md)
 - [The memory of statements](statement-memory.md)
 - [Apply and RocksDB](store.md)
 - [CHECK constraints and generated columns](stored-expressions.md)
