@@ -1,138 +1,109 @@
 # A build in a worker process
 
-This is a prototype and a design; the product does not have it. Commit `6f72a521` has the worker, `4e568e4b` the training of its
-ahead-of-time cache, and `9ae3714f`, their parent, the script for the comparison.
-
 ## Problem
 
-A migration at peak load raises write p99 to two or three times its earlier value, and the limit is 1.5. Only Linux's idle class takes processor time almost without
+A migration at peak load raises write p99 to three or four times its earlier value, and the limit is 1.5. Only Linux's idle class takes processor time almost without
 delaying requests, and a node's JVM cannot use it, because a preempted thread delays every safepoint ([background-scheduling.md](background-scheduling.md)). A probe
 with unrelated builds in idle-class processes gave 490,000 to 580,000 rows/s for 10% more p99 on tmpfs, and 320,000 to 390,000 for 50 to 60% more on the shared disk. It had no
 capture, ingests, catch-up or cold compiler. The question was whether a real build can be divided that way, and what is left of the gain.
 
-## The prototype
+**It can be divided, but no run is valid yet.** On one machine with 3 million rows the worker halves the rate, and a burst at the start sets the p99 with or without it.
 
-The node plans, starts and records tasks as before. Between the start and the record, it sends the task to a child JVM through a pipe.
+## Design
 
-| Task | The worker reads | It returns |
-|---|---|---|
-| Scan: convert, sort, digest | The range's table files, its memtable entries and its recent deletions | Table files, sorted runs, digests, suspects |
-| Load: merge, or copy an index | Sorted runs and the range's backlog, or table files as above | Table files |
-| Read-back | Table files as above, and the first key after the range | A digest, suspects |
+The node plans, starts and records tasks as before. In between, it sends each to one child JVM through a pipe, and can run any task itself at any time.
 
-Both processes run the same task code: `TaskOutput` is the part of `TaskExecution` that needs no store. The response is the `TaskResult` that the manifest stores
-anyway, so no format changed. The node keeps the tasks that need RocksDB's iterator: the sample that checks the direct reader, and ranges whose deletions are not known. It also
-keeps rescans, the intermediate merges of very large tables, and any task that failed in the worker.
-
-## Measurements
-
-### Cost
-
-`BuildBenchmark` with 1 million rows and 2,000 writes/s, at nice 10, confined to two vCPUs of a **loaded machine**. Each column is one run.
-
-| | First build | Second build | First build, with the ahead-of-time cache |
-|---|---|---|---|
-| CPU of the worker's tasks, µs a row | 2.10 | 1.32 | 1.86 |
-| CPU of the whole worker, µs a row | 4.72 | 1.78 | 4.12 |
-| CPU in the node to prepare the requests, µs a row | 0.12 | 0.07 | 0.13 |
-| Tasks in the worker; in the node | 116; 8 | 123; 8 | 119; 6 |
-| Start: elapsed; CPU, ms | 1,665; 610 | | 1,616; 400 |
-| Peak resident; anonymous memory, MiB | 94; 60 | 95; 62 | 101; 64 |
-
-A new worker costs about 3 s of CPU more than a warm one, and the cache of 23 MiB saves a fifth of that: it holds classes and profiles, but no compiled code. That is
-as much as the tasks of 2 million rows, so it matters at 3 million rows and not at 32 million. The requests had 0.4 to 15 bytes a row in all runs. Memory was measured only with tasks of 4 MiB.
-
-### Under load
-
-**Rate and write p99 at peak load have no usable measurement yet.** This command compares the process alone, the idle class, three unpaced tasks and the cache; at `9ae3714f` its variant is `node`.
-
-```sh
-mvn package -DskipTests && bin/train-build-worker
-bin/compare-build-workers batch,idle,idle-3,idle-3-aot --no-faults --no-verify --warm-up 8s --cool-down 1s
-```
-
-It ran once, alternating, on a 32-core virtual machine whose host was overloaded: it withheld 206 to 1,170 s of processor time in each run. Every run is void, and `idle-3-aot` timed out.
-The latencies therefore say nothing. The worker's memory was 119 to 157 MiB, more than for the small table above.
-
-| Variant | Rows/s | Write p99 before → during, ms | Worker's CPU a row, µs |
-|---|---|---|---|
-| `node` | 157,907; 168,236; 200,056 | 40 → 635; 123 → 962; 10 → 256 | |
-| `batch` | 150,602; 166,684; 131,670 | 57 → 351; 422 → 2,819; 11 → 163 | 4.4; 4.2; 4.2 |
-| `idle` | 107,885; 78,407; 91,420 | 18 → 131; 126 → 1,749; 158 → 819 | 4.4; 5.2; 5.0 |
-| `idle-3` | 112,777; 119,840; 97,286 | 32 → 372; 39 → 84; 24 → 125 | 4.9; 4.7; 4.9 |
-
-## Faults
-
-These ran on a loaded machine, with 600,000 rows, once each.
-
-| Fault | Result |
+| Hazard | Answer |
 |---|---|
-| `bench main-job` with its faults and 3,000 writes/s, workers at nice 10; two of them killed during the scan | Those nodes each repeated two tasks and started another worker. All 614,372 rows and their index entries were verified on four nodes. |
-| `SIGSTOP` of the worker | After the timeout of 30 s the node killed it and repeated two tasks; the build became ready. Nothing advanced meanwhile, because tasks are recorded in order. |
-| `SIGKILL` of the node while its worker is stopped | **The worker outlived its node,** and ended only when it ran again and read the end of its pipe. |
-| An idle-class worker on two vCPUs beside four busy loops | It got **21 ms of processor time in 10 s.** |
-| `SIGKILL` of that worker | **It took 9.8 s to close its files.** A process needs a processor to die. |
+| Starvation, a stop or a hang | `TaskDispatcher` keeps a floor of a tenth of the node's processors, from 0.2 to 1. A quarter of a second behind it, the node runs new tasks itself; a second behind, it takes over the worker's. The worker never changes its class, which would need a privilege. Waiting for the disk is no deficit. |
+| Two attempts write at once | Each attempt has a directory that only the node creates, under a name that is never reused. The node renames accepted files into the build, and never waits for an exit. |
+| A dead worker | Its tasks run in the node. The next starts after 1, 4, 16 s and so on, once the previous has exited. One that is blocked for 10 s is killed. |
+| An orphan | The end of the pipe, and `PR_SET_PDEATHSIG`, which refers to the thread that started the process; so that thread also waits for its exit. |
+| A damaged result | The node repeats a task that reports an error, so only its own read can quarantine a file. After an invalid attempt the build does without the worker. The sample through RocksDB stays in the node. |
+| Memory | A twelfth of the budget, from 128 to 512 MiB, and `oom_score_adj` 1000. With a heap of 88 MiB it had 94 to 114 MiB of anonymous memory for the main job, and 143 for a replaced primary key. |
+| The disk | The worker reports each MiB, and waits as long as the node's scheduler answers ([disk-scheduler.md](disk-scheduler.md)). The idle policy implies the idle I/O class, so its threads get a best-effort priority. |
+| An upgrade replaces the jar | The worker announces the size and time of its jar, and the node refuses any but its own. The protocol thus needs no versions. |
+| A starved worker holds a kernel lock | No delay was found on ext4 without a journal. **Not measured** with one. |
 
-The last three show that the prototype is wrong in two places. It waits for a killed worker before it repeats a task under the same file names, which can take seconds. And a restarted
-node does not wait for the previous node's worker at all, which could then replace a file of the new attempt. The read-back would detect a wrong file, but at the price of the whole build.
+The pacer's budget does not limit the worker; only its pauses after a promotion and for the baselines do. Each of the orphan, starvation and page-cache tests failed with its protection removed.
 
-## What the run at full size means
+Dropped from the first design: "the first result wins", because two live attempts need twice the bookkeeping to save one task; messages that open and close jobs, because a job's
+definition is small enough to travel with each task; and a group event for failures, which would need a group version for what a log line and a counter say.
 
-On five 8-core machines at peak load every node was short of processor time ([time-breakdown.md](time-breakdown.md)). Compactions starved, on the primary in the idle class.
+The prototype is `6f72a521`. It waited for a killed worker, which took 9.8 s to die beside four busy loops, and its stopped worker outlived a killed node.
 
-**The idle class creates no processor time.** There an idle-class worker would get less than the 0.1 to 0.3 cores that the build had. 500,000 rows/s at 1.9 µs a row need one core
-that is really free. Cheaper cache misses therefore come first, and the worker decides only whether requests notice the use of what is then left. The floor is the normal case
-on a saturated node, not an exception. Compactions do not belong in the worker: requests eventually wait for them.
+## The floor: two wrong guesses
 
-**"Replicas first" is refuted as a fixed order.** The primary was ready after 158 s and the best replica after 459 s; with a cached table it had been the other way round. That policy would have
-withheld the only fast builder, and moved the writes to a saturated node. Every node should build with what it has to spare, which the idle class does without a policy. What remains useful is symmetric:
-
-- The existing switchover to a ready replica covers a slow primary.
-- For slow replicas, routers should move reads away from the two most advanced ones until those are ready, because the cut-over needs only a majority. This needs spare capacity on the other nodes, which that run did not have.
-
-Build neither before a miss is cheap and that run has been repeated.
-
-## Hazards and their answers
-
-| Hazard | Design |
+| Rule | Evidence |
 |---|---|
-| Starvation | The worker never changes its class, which needs a privilege and would include its compiler and collector. The node compares the worker's CPU time (`/proc/PID/stat`) plus that of its own tasks with the floor, and covers a deficit by running tasks itself. Only CPU time is charged, never waiting. |
-| One starved task blocks the ordered window | To cover a deficit, the node first **takes over the oldest open task**, from the same snapshot. The first result wins. Starvation, a stop and a hang are then one case, and need no timeout. An urgent build runs in the node. |
-| Two attempts write at once | Each worker process writes only into a directory of its own, with a random name. The node renames accepted files into the build's directory and syncs that. It never waits for an exit, and deletes abandoned directories in the background. `TaskManifest.exportDirectory` must skip them. |
-| A dead worker | Its tasks run in the node. Start the next after a growing delay, and only once the previous has exited, so that two never hold memory. After three failures the build stays in the node, with an event. |
-| An orphan | The end of the pipe, and `PR_SET_PDEATHSIG`, which refers to the thread that started the process, so that thread must live as long as the node. With its own directory an orphan is harmless. |
-| A damaged result | The node repeats a task that reports an error, so only its own read can quarantine a table file. After a digest mismatch, the next attempt runs without a worker. |
-| Both sides of the verification in one process | Keep the sample of one range in 64 in the node, through RocksDB. |
-| Pinned files and memtables | The prototype holds a memtable iterator for the whole task. That pins **every** table file and memtable of the keyspace, so a starved worker holds memory. Link the range's files into the worker's directory instead, and close the iterator at once. Links count as disk use, and the window bounds them. The snapshot stays open for a takeover, and the floor bounds its age. |
-| Resumption | Unchanged: the worker has no state, and only the node writes the manifest. A restart deletes the workers' directories. |
-| Memory | Reserve 128 MiB of the node's budget while a worker runs; its sort buffers leave the node's heap, but a takeover still needs one. Bound a request, and run a larger one in the node. Set the worker's `oom_score_adj` to 1000. End it 10 s after its last task. The small profile and small tables start none. |
-| A starved worker holds a kernel lock | **Not measured.** It creates, renames and syncs files, so it could be preempted while it holds a directory's lock or a handle of ext4's journal, for which an fsync of the log may wait. Test this first, on a file system of its own. If it shows, the node creates the files and syncs them, and the worker only writes into allocated space. |
-| Control groups | The idle class ranks threads within one group only. The worker stays in its node's group; with several groups on a host it competes with the other groups as its node does. |
-| An upgrade replaces the jar | The worker announces its build, and the node refuses any but its own. The protocol thus needs no versions. |
+| Count all CPU time of the worker process | `build-starves-when-disk-bound` (loaded machine, one run each): 28,000 rows/s, and 45,000 to 61,000 once **only accepted tasks** count. The compiler and cancelled tasks had used up the floor. |
+| Take over the oldest task, since the ordered window waits for it | That is also the most advanced one. On five 8-core machines the node repeated 4 to 8 tasks a second, and the worker completed 1 to 5. |
 
-## Recommended design
+In the simulation, with a floor of 0.8 processors and a worker that gets 0.5, the node needs 0.73 if it takes the oldest task, 0.49 for the newest, and 0.25 to 0.35 if it **first takes
+tasks that it has not sent**. The window then adds no more, so a stuck oldest task becomes the newest. The last rule has not been timed on real machines.
 
-One idle-class worker for each node, started on demand, as an optional accelerator: the node can run any task itself at any time. Start without the ahead-of-time cache.
-The gain in latency rests on the probe alone, so run the comparison above first.
+## The main job on one machine
 
-**Protocol.** Frames with a length and a checksum on the worker's standard input and output. One thread of the node writes them, because a full pipe blocks.
+32 vCPUs, 3 million rows, peak load, no faults unless stated, not verified. The prototype ran alternately (`9ae3714f`, `4e568e4b`); a third round on an overloaded host was void, but for three tasks: 196,000 rows/s, 5.5 → 12.3 ms.
 
-| Direction | Message | Content |
+| Prototype | Rows/s | Write p99 before → during, ms |
 |---|---|---|
-| Worker | `Hello` | Its build, and the scheduling class that it has |
-| Node | `OpenJob` | Job id, `ShadowPlan` with its conversion version, limits, file access |
-| Node | `RunTask` | Job id, attempt id, `Task`, log index, linked files by level, sequence number, unflushed changes, runs, following key |
-| Node | `Grant` | Bytes that the worker may read and write, and the size of one write. Without a grant it waits, which is also the pause. |
-| Node | `CancelTask`, `CloseJob` | |
-| Worker | `Usage` | Bytes used and wanted; sent when half a grant is left |
-| Worker | `TaskDone`, `TaskFailed` | Attempt id, CPU time, and a `TaskResult` or an error |
+| In the node | 431,000; 418,000 | 6.5 → 20.8; 5.5 → 16.7 |
+| Idle class, paced | 184,000; 211,000 | 6.0 → 13.7; 5.1 → 23.0 |
+| Idle class, three tasks | 207,000; 240,000 | 6.8 → 11.6; 5.4 → 13.3 |
 
-Grants are credit, so a starved worker never holds a turn that the node's own I/O waits for.
+The product, with eight tasks. **Each row is one run,** and only those with little time withheld by the host say much. `bin/compare-builds` and the switches are in `fbcefa69`, `7e37b7c9`, `ab01547a` and `3e0a474e`.
+"Deferred" lets apply collect entries during a build as it otherwise does; "rehearsed" rewrites the table once beforehand.
 
-**Three parts.** Agree first on `TaskRunner` (`CompletableFuture<TaskResult> runTask(TaskInput)`, cancellable) and `IoBudget` (`acquire(kind, byteCount)`).
+| Variant | Rows/s | Write p99, ms | Worst quarter second of the first second, ms | Withheld, s |
+|---|---|---|---|---|
+| In the node, deferred | 421,000 | 6.8 → 29.1 | 25 | 0 |
+| Worker | 147,000 | 12.3 → 41.3, void | 82 | 84 |
+| Deferred | 204,000 | 6.0 → 47.4 | 66 | 25 |
+| Deferred, on tmpfs | 315,000 | 4.8 → 17.7 | 42 | 0 |
+| Deferred, 16 tasks | 218,000 | 10.3 → 71.2, void | 102 | 46 |
+| The same with faults, and no pause after the promotion | 208,000 | 6.7 → 40.1 | 72 | 1 |
+| Deferred, worker started with the node | 215,000 | 9.1 → 30.4 | 45 | 42 |
+| Deferred, nodes without uncommon traps | 167,000 | 14.7 → 24.6 | 37 | 67 |
+| Both | 194,000 | 15.0 → 30.8 | 48 | 78 |
+| Both, with faults and no pause | 166,000 | 8.3 → 18.1 | 41 | 3 |
+| Deferred, rehearsed | 267,000 | 9.8 → 23.8 | 51 | 9 |
+| Rehearsed | 361,000 | 6.4 → 26.0 | 48 | 1 |
 
-| Part | Classes | Done when |
+- **An idle-class thread gets about a fifth of a vCPU,** although a third of the machine is idle: the tasks ran for 3 to 4.7 vCPUs and waited for 14 to 17 in run queues. The rate thus follows the
+  number of runnable threads. A worker of 128 MiB ran two tasks, by their worst case; it now admits them by the measured size of their buffers. Not timed by itself.
+- **A burst of 0.5 to 0.75 s at the start sets the p99,** and a shorter one at the cut-over. 1% of this migration is about 0.1 s. In between, the quarter seconds have 5 to 15 ms, against 3 to 7 before.
+- The start discards 15 to 30 compiled methods of a node, among them apply's and the commit's, and the cut-over about 30. That was the first guess for the burst, and the worker's start the second. It survived
+  the removal of each, and the rehearsal. It also delays reads, and exceeds what the nodes trace. At a sixth of the load, the generator discards almost no code then, and the nodes have no long safepoint.
+  **Its cause is not established.** Not yet excluded: the flush of all memtables with which every node starts its build, and the creation of the column families.
+- Deferring apply saved at most 0.3 of its 2.2 vCPUs, and showed no gain in latency, so it was not adopted.
+
+## A cold compiler
+
+1.5 million rows, four tasks, no load, on a loaded machine; one run each.
+
+| Worker's options | CPU of the first build, s | Of the second |
 |---|---|---|
-| 1. Tasks without a store | From the prototype: `TaskOutput`, `RangeInput`, `EncodedCursor`, `FlushedFiles.selectFiles`. New: `TaskInput`, and links in `BulkReader.pinRange`. `Backfill`, `PartLoader`, `ReadBack` and `RunMerger.combineRuns` become functions of it. The node's own runner uses the same input, so there is one path. Then checks, backups and dry runs. | `ShadowBuilderPropertyTest` passes with every task encoded and decoded, and with attempts that fail or run twice |
-| 2. The process | `WorkerProcess`, `WorkerMain`, the messages, and an I/O-free `TaskDispatcher` (floor, takeover, restart delay) that `TaskScheduler.submitTask` calls. `JvmOptions`, `NodeMemory`, `SchedulingClass` instead of `chrt`, `TaskManifest`, metrics. | The dispatcher is simulated, and the fault tests kill, stop and starve the worker and kill its node |
-| 3. The disk | The test for kernel locks. An `IoScheduler` that replaces `WritebackQueue` and issues the grants; `PacedFile`, `SstFile` and `SortedRun` draw on it; it sets RocksDB's rate limit and paces deletions. `Pacer` then limits bytes instead of workers. | Fsyncs and cold reads keep their latency, with no compaction deferred |
+| As shipped | 7.8 | 2.6 |
+| Only C1 | 5.4 | 4.2 |
+| Only C2 | 7.4 | |
+| No uncommon traps or type profiles | 7.8 | 2.9 |
+| An ahead-of-time cache of 23 MiB | 6.4 | 2.7 |
+
+A new worker costs 5 s, of which 3 s are tasks in profiling code. The cache holds no compiled code, and saves a quarter of that for a training run at each installation. A resident, trained worker would save
+it all, but not for a restarted node. The cost equals 3 million rows and vanishes in the tables that need a worker, so neither is built.
+
+## Separate machines
+
+32 million rows, five 8-core machines, 2 GiB a node, peak load, no faults, one run of `297387df`: 202 s, or 158,000 rows/s, not valid. Release 0.2.0 did not finish 26 million ([time-breakdown.md](time-breakdown.md)),
+but cheaper reads and the disk scheduler changed too. The worker's two tasks got 0.1 to 0.25 cores and waited for 1.3, while 1 to 1.6 were idle; the node's got 0.3 to 0.45. That led to the changes of the floor and the task count above.
+
+**The idle class creates no processor time.** 500,000 rows/s need one core that is really free. Pinning a thread to each processor was not tried: a task would be stuck behind any compaction there.
+
+**"Replicas first" is refuted as a fixed order.** With 0.2.0 the primary was ready after 158 s and the best replica after 459 s; with a cached table it had been the other way round. Every node should build with what it
+has to spare, which the idle class does without a policy.
+
+## Why it is the default
+
+It has not won the main job on one machine: the rate is half, and the ratio was better only in the prototype's runs. It stays on because validity comes before rate, and a build in the node met the ratio at no speed
+([background-scheduling.md](background-scheduling.md#how-strictly-to-pace)). Decide again with alternating runs on separate machines, with `-Dquorate.worker.min.table.mib=999999` for the node.
