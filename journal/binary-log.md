@@ -55,6 +55,17 @@ first would be simpler, but shows consumers no updates. An import's changes keep
 Replicated holds were not needed: each node derives a hold from the files' times. It leaves four reserves free, two more than the log of absent members does,
 because write admission and compactions count only space that is free. Leaving room for a rewrite of every table would spare the trimming, but keeps no log on a half-full disk.
 
+The hold's time comes from a thread of its own. I first read it in the disk policy, which a stalled table file would then have stopped.
+
+## Speed
+
+These figures are from a loaded machine. A transaction with one row of 200 bytes first took 6.0 to 6.9 µs of a stream's thread, and 30% of that was one metadata read for each entry,
+to learn that it was not rejected. One prefix scan for each 1,000 indexes, reused buffers and a constant `BEGIN` event together brought it to 2.5 to 3.2 µs. A stream now also encodes while its previous packets are sent.
+
+At 15,000 writes/s, two runs of `BinlogBenchmark` had a lag of 14 ms at the median and 24 to 25 ms at p99. Their first catch-up through the router reached 64,000 and 174,000 rows/s, and a repeated one 233,000.
+
+Until the log reaches its budget, each segment is a new file that is first filled with zeros, which doubles the bytes written for the log.
+
 ## mysqldump
 
 With `gtid_mode=ON`, `mysqldump --single-transaction` takes the global read lock, which readers, writers and replicas refuse. Those two roles therefore see `OFF`.

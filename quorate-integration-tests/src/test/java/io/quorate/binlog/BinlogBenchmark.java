@@ -64,7 +64,14 @@ class BinlogBenchmark {
                         .forEach(writer -> tasks.add(executor.submit(() -> runWrites(primary, writer))));
                 Thread.sleep(WARM_UP_TIME);
                 if (RETENTION_HOURS > 0) {
-                    measureCatchUp(start);
+                    measureCatchUp("first_catch_up", connectToRouter(), start);
+                    measureCatchUp("catch_up", connectToRouter(), start);
+                    measureCatchUp(
+                            "direct_catch_up",
+                            new EventReader(
+                                    CLUSTER,
+                                    CLUSTER.getConfig().getNode(primary).sqlAddress()),
+                            start);
                 }
                 measureWrites("alone");
                 tasks.add(executor.submit(this::recordLag));
@@ -92,16 +99,16 @@ class BinlogBenchmark {
         return new EventReader(CLUSTER, CLUSTER.getConfig().getRouter(null).writeAddress());
     }
 
-    /** Each transaction has one row, which is the slowest case. */
-    private void measureCatchUp(BinlogPosition start) throws IOException {
+    /** Each transaction has one row, which is the slowest case. The first run includes the compilation of the code. */
+    private void measureCatchUp(String name, EventReader connection, BinlogPosition start) throws IOException {
         long startNanos = System.nanoTime();
         long rowCount = 0;
-        try (EventReader reader = connectToRouter().requestGtids(start.gtids(), true)) {
+        try (EventReader reader = connection.requestGtids(start.gtids(), true)) {
             for (Event event = reader.readEvent(); event != null; event = reader.readEvent()) {
                 rowCount += event.getType() == EventReader.XID ? 1 : 0;
             }
         }
-        results.add("catch_up_rows_per_second=%.0f".formatted(rowCount * 1e9 / (System.nanoTime() - startNanos)));
+        results.add("%s_rows_per_second=%.0f".formatted(name, rowCount * 1e9 / (System.nanoTime() - startNanos)));
     }
 
     private void measureWrites(String phase) throws InterruptedException {
