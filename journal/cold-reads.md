@@ -1,7 +1,7 @@
 # The cost of a cache miss
 
-**Decision: a disk-bound node reads rows and short ranges with a reader of our own, asynchronously, on the event loop.** A row costs one read of 4.4 KB. A miss costs 12 to 15 µs of CPU when reads arrive
-in batches, and more when each wakes its loop, against about 140 µs on a worker.
+**Decision: a disk-bound node reads rows and short ranges with a reader of our own, asynchronously, on the event loop.** A row costs one read of 4.4 KB. On a loaded machine, a miss costs 12 to 15 µs of CPU
+in large batches and 38 µs at a replica's pace, against 135 µs on a worker.
 No RocksDB option gains CPU time by itself. The reads themselves are in [asynchronous-reads.md](asynchronous-reads.md).
 
 ## Problem
@@ -151,7 +151,7 @@ The reader does not follow RocksDB's current files, and takes no lock. This rule
 3. Otherwise take the first version within the view, from the newest run to the oldest. A view older than the list held a snapshot while those files were written, so its versions are there.
 4. An ingestion invalidates the list. The next one is used only once F has passed the writes that the ingested files may have replaced.
 
-Recording costs apply time, so it starts with the first lookup, needs one flush, and ends a minute after the last. It covers every index, so that a new layout is ready at its cut-over.
+Recording costs apply time, so it starts with the first lookup, needs one flush, and ends a minute after the last. It covers every index, and those of a build from their last ingestion on, so that a new layout is ready at its cut-over.
 
 The plan was wrong in three places:
 
@@ -160,12 +160,12 @@ The plan was wrong in three places:
 - **Indexes need not be resident.** Loading them whole would need a second path for a node with too little memory. Their partitions are asynchronous misses of one bounded cache instead, which new files fill on demand.
 
 `LookupPropertyTest` compares about 10,000 lookups and scans for each seed with RocksDB, during writes, flushes, compactions, ingestions, truncations and installed snapshots, with 24 views of different
-ages, outdated lists, reordered reads and injected faults. 200 seeds passed. `CutOverLookupTest` uses a real build. Each of these 22 mutations failed a test:
+ages, outdated lists, reordered reads and injected faults. 200 seeds passed. `CutOverLookupTest` uses a real build. Each of these 24 mutations failed a test:
 
 | Step | Mutations |
 |---|---|
 | 1 | The flushed index covers its own batch; F advances without a listing; no flush at the start |
-| 2 | Unflushed keys ignored, their sequence numbers ignored, or flushed ones kept, each for rows and for scans; a write numbered too low; an overflow ignored |
+| 2 | Unflushed keys ignored, their sequence numbers ignored, or flushed ones kept, each for rows and for scans; a write numbered too low; an overflow ignored; the writes that a build skipped ignored; recording never resumed |
 | 3 | Sequence numbers ignored; oldest run first; only one block searched, which was the timed prototype's bug; a descending scan that does not wait for the preceding block; an inclusive search of the restart points |
 | 4 | An ingested file's sequence number ignored; the list kept; no flush afterwards |
 | Damage | No checksum; a cache copy not validated; range deletions accepted |
@@ -194,8 +194,12 @@ CPU time, from single runs on a loaded machine:
 | Lookups, the same load on four loops | 109 | 38 | 1.52 | 4,400 | 198/1,289 | 777/2,579 |
 | Lookups, one saturated loop | 22 to 27 | 12 to 15 | 1.52 | 4,400 | | |
 
+**The paced run misses the target of 25 µs,** and the saturated one takes twice the prototype's time; neither has been repeated on a quiet machine. Comparing key prefixes in place, without a reader
+for each step of a binary search, gained nothing beyond the noise here.
+
 Unflushed keys, which this benchmark lacks, on a loaded machine with 300,000 in each of two keyspaces: 0.85 µs to record one, 0.25 µs to rule out a row, and 15 to 19 µs to seek in 12 lists.
-At peak load that is about 0.05 cores for apply and 0.02 for a replica's seeks. Recording only the indexes that are read, and a filter of key prefixes for each list, were not tried.
+That suggested 0.05 cores of apply at peak load, but a node's processor caches are colder. In a profile at a quarter of that load, recording was 47 to 53% of the apply thread's Java samples, nearly all
+in the search of the skip list. A build's keyspaces are therefore not recorded until their last ingestion; that gain was not measured. A hash index for keyspaces that nobody scans was not tried.
 
 ### Too little memory
 
