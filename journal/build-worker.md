@@ -40,7 +40,7 @@ The prototype is `6f72a521`. It waited for a killed worker, which took 9.8 s to 
 | Take over the oldest task, since the ordered window waits for it | That is also the most advanced one. On five 8-core machines the node repeated 4 to 8 tasks a second, and the worker completed 1 to 5. |
 
 In the simulation, with a floor of 0.8 processors and a worker that gets 0.5, the node needs 0.73 if it takes the oldest task, 0.49 for the newest, and 0.25 to 0.35 if it **first takes
-tasks that it has not sent**. The window then adds no more, so a stuck oldest task becomes the newest. The last rule has not been timed on real machines.
+tasks that it has not sent**. The window then adds no more, so a stuck oldest task becomes the newest. With that rule the same case gave 41,000 to 51,000 rows/s, again on a loaded machine; it has not been timed on a quiet one.
 
 ## The main job on one machine
 
