@@ -29,7 +29,7 @@ Small requests below half of the device's bandwidth are almost free. Large reque
 A read costs the device about half of a write, and a deletion a fifth.
 
 **Wrong guess:** that new or discarded blocks cause the [slow state](collapse-at-10-million-rows.md). They cost a quarter of the bandwidth, and nothing at a moderate rate. No variant
-reached that state in its 1.5 s, so its cause is still unknown.
+reached that state in its 1.5 s; it takes [several GB](#measurements).
 
 ## The idle class starved compactions of the disk
 
@@ -54,28 +54,41 @@ loaded machine (commit 73818de7):
 | Turns or credit? | Credit, as a delay | A starved or stopped holder delays nobody. The depth is then the number of tasks, not one, but their requests are spaced out. |
 | Which signal? | The means of the fsyncs and of the asynchronous reads | An interval has too few samples for a p99. The former pacer held builds for tails that the hosts caused. |
 | Which limit? | 1.25 times the baseline, plus 0.4 ms; below 256 MiB/s that allowance grows in inverse proportion | 0.6 ms more for an fsync had raised write p99 by a sixth ([background-scheduling.md](background-scheduling.md)). A low rate is less likely to be the cause. |
-| The baseline | It rises only while builds and transfers are at the floor of 32 MiB/s or below | A long build cannot raise its own limit, and a disk that has become slower is accepted within seconds. |
+| The baseline | It rises only while builds and transfers are at the floor of 32 MiB/s or below | A long build cannot raise its own limit, and a disk that has become slower is accepted after a while. |
 | A build's reads | The thread's block count from `getrusage`, each millisecond | It is exact, covers RocksDB's iterators and read-ahead, and charges no cache hit. Passing a budget into each reader was begun and dropped. |
-| Compactions | What the others leave, but at least 32 MiB/s plus a tenth of their backlog each second, doubled for each file in level 0 above five | The backlog stays within 10 s of work, so no debt is left. |
+| Compactions | Requests of 128 and 256 KiB, but no limit | A limit [made things worse](#measurements). |
 | Flushes | Requests of 128 KiB, but no limit | Apply waits for them. |
 | Deletions | Sorted runs take credit. RocksDB keeps its own 256 MiB/s in steps of 4 MiB. | That rate already did no harm, and a lower one keeps space in use. |
 
 Snapshots, and backups at their source, draw on the same credit. Their former limit allowed 5 ms more for an fsync, so they now yield sooner. The pacer has no disk signal any more;
 `PacerTest` and `TransferPacerTest` lost their cases for it to `IoSchedulerTest`.
 
-The first version had two faults, which `IoSchedulerTest` now simulates. With the allowance also growing at the floor, the baseline rose just enough to leave the floor, and the rate then stayed at 53 MiB/s
+The first draft had two faults that a simulation showed. With the allowance also growing at the floor, the baseline rose just enough to leave the floor, and the rate then stayed at 53 MiB/s
 on a disk that was no longer slowed by it. And with compactions counted as background work in the baseline's rule, a node that always compacts never renewed its baseline.
 
-A limit on RocksDB's reads is not free for flushes, as commit 6be59460 assumed: each reads about 17 KB of its new file. That commit's test passed only by waiting for 35 s. The
-limiter's period is therefore 4 ms.
+A limit on RocksDB's reads is not free for flushes, as commit 6be59460 assumed: each reads about 17 KB of its new file. That commit's test passed only by waiting for 35 s.
 
 ## Measurements
 
 With 32 million rows on five separate machines at peak load (297387df, one run, together with other changes), the migration finished for the first time. The scheduler's rates after it were 190 to 850 MiB/s;
 those during it were not recorded, and the processors were saturated. The files of four nodes peaked at 17.4 to 17.8 GiB, or 2.1 to 2.2 times the loaded table. The fifth, with its [backlog](compaction-cost.md), reached 19.0 GiB, or 2.3 times.
 
-**The scheduler's own effect on write p99 is not measured yet.** `bin/measure-disk` prints the main job's latencies beside the device's counters. Commits 3811d52e and 45c1f6ae are the pair without and with the scheduler for
-10 million rows, and d60d6ba9 and 291dab43 the pair without and with its limit for the cold setting.
+**The first version was a regression on one machine.** It also limited compactions, to what the other work left, but at least 32 MiB/s plus a tenth of their backlog each second, doubled for each file in level 0 above five.
+`bin/measure-disk --rows 10000000 --no-faults --no-verify`, alternating, on a quiet 32-core machine:
+
+| Commit | Rows/s | Write p99 before → during, ms | MiB/s written in the 12 s before the migration |
+|---|---|---|---|
+| 3811d52e, no scheduler | 241,000; 399,000; 343,000 | 11 → 3,236; 6 → 1,485; 6 → 3,131 | 190 to 370 |
+| 45c1f6ae, the first version | 214,000; 201,000; 210,000 | 7 → 5,314; 7 → 6,161; 21 → 9,068 | 420 to 555 |
+
+The slow state is a plateau: after some GB at 1,000 MiB/s, the device accepts 390 to 435 MiB/s whatever is offered, and a write takes 4 to 8 ms. The host probably has a cache that is then full. The first version failed in two ways:
+
+- The nodes wrote 3 to 4 GiB more before the migration. The likely cause is the limit on compactions, which moved work out of the bulk load and [made it larger](compaction-cost.md#the-backlog-of-a-bulk-load).
+  A backlog of 10 s was debt after all. It is the third limit on compactions that has failed, and is removed.
+- Five floors of 32 MiB/s, with the logs and compactions, exceed the plateau, and at the floor the baseline accepted the slow fsyncs within seconds. The floor is now 8 MiB/s while fsyncs take four times their baseline and 4 ms more,
+  and the baseline rises by at most 2% an interval while paced work runs. `IoSchedulerTest` therefore gives a lasting rise of 40 times 30 s to be accepted, not 20.
+
+**These two corrections are only simulated, not timed,** and the cold setting on one machine has not been timed at all. A limit that follows latency learns of a full cache too late, so a valid run on that disk probably needs fewer bytes.
 
 ## A log sync stays two requests
 

@@ -11,12 +11,15 @@ import org.jspecify.annotations.Nullable;
  * (journal/disk-scheduler.md). Thread-safe.
  *
  * <p>One rate spaces out the requests of builds, transfers and deletions. It rises while the mean of both latencies
- * stays near its value without that work, and otherwise falls, to a floor. Compactions get what is left of it, in
- * addition to what keeps their backlog bounded.
+ * stays near its value without that work, and otherwise falls, to a floor. Compactions and flushes have no limit, because a
+ * delay makes them write more, so this work yields to them too.
  */
 public final class IoScheduler implements IoBudget {
     /** The floor, in written bytes. It suffices for about 60,000 rows/s of a cold build. */
     public static final long MIN_BYTES_PER_SECOND = 32L << 20;
+
+    /** The floor while fsyncs take many times as long as usual, as on a disk whose sustained bandwidth is used up. */
+    private static final double OVERLOAD_BYTES_PER_SECOND = 8 << 20;
 
     private static final long INITIAL_BYTES_PER_SECOND = 128L << 20;
     private static final long MAX_BYTES_PER_SECOND = 4L << 30;
@@ -30,25 +33,10 @@ public final class IoScheduler implements IoBudget {
     /** Below this rate the tolerated delay grows in inverse proportion, because another cause becomes more likely. */
     private static final double STRICT_BYTES_PER_SECOND = 256 << 20;
 
-    /** Compactions may always be fast enough to finish their backlog in this time. */
-    private static final long BACKLOG_SECONDS = 10;
-
-    /** Each further file in level 0 doubles the rate of compactions, because it slows every read. */
-    private static final int MAX_PACED_LEVEL_0_FILE_COUNT = 5;
-
     /** Credit that is not used expires after this time. It makes up for sleeps that end late. */
     private static final long BURST_NANOS = MILLISECONDS.toNanos(4);
 
     private static final int SHARED_REQUEST_BYTES = 128 << 10;
-
-    /** The compactions of a node: the bytes that they have read since the last adjustment, and their backlog. */
-    public record Compactions(long readBytes, long pendingBytes, int level0FileCount) {
-        private double computeRequiredRate() {
-            double rate = MIN_BYTES_PER_SECOND + (double) pendingBytes / BACKLOG_SECONDS;
-            int doublingCount = Math.max(0, level0FileCount - MAX_PACED_LEVEL_0_FILE_COUNT);
-            return Math.min((double) MAX_BYTES_PER_SECOND, Math.scalb(rate, doublingCount));
-        }
-    }
 
     private final LongSupplier nanoClock;
     private final MeanLatency syncLatency = new MeanLatency();
@@ -111,39 +99,35 @@ public final class IoScheduler implements IoBudget {
         bytesPerSecond = Math.max(bytesPerSecond, (double) INITIAL_BYTES_PER_SECOND);
     }
 
-    /** Ends an interval of about 100 ms, and returns the bytes per second that compactions may read in the next. */
-    public synchronized long adjustRate(Compactions compactions) {
+    /** Ends an interval of about 100 ms. */
+    public synchronized void adjustRate() {
         long nowNanos = nanoClock.getAsLong();
-        double seconds = Math.max(1, nowNanos - intervalStartNanos) / (double) SECONDS.toNanos(1);
-        double reservedRate = reservedBytes / seconds;
+        double usedRate = reservedBytes * (double) SECONDS.toNanos(1) / Math.max(1, nowNanos - intervalStartNanos);
         intervalStartNanos = nowNanos;
         reservedBytes = 0;
 
-        followLatencies(reservedRate, reservedRate + compactions.readBytes() / seconds);
-        if (2 * reservedRate < bytesPerSecond) {
-            throttleReason = null;
-        }
-        return (long) Math.max(compactions.computeRequiredRate(), bytesPerSecond - reservedRate);
-    }
-
-    /** {@code usedRate} includes the compactions. They are part of the baselines, because a node always has some. */
-    private void followLatencies(double reservedRate, double usedRate) {
-        boolean isQuiet = reservedRate <= 1.25 * MIN_BYTES_PER_SECOND;
+        boolean isQuiet = usedRate <= 1.25 * MIN_BYTES_PER_SECOND;
         // A rate at the floor stays there until the baseline has risen so far that any rate is possible again.
         double toleratedNanos =
                 TOLERATED_DELAY_NANOS * (isQuiet ? 1 : Math.max(1, STRICT_BYTES_PER_SECOND / bytesPerSecond));
-        MeanLatency.State sync = syncLatency.finishInterval(isQuiet, toleratedNanos);
-        MeanLatency.State read = readLatency.finishInterval(isQuiet, toleratedNanos);
+        MeanLatency.State sync = syncLatency.finishInterval(isQuiet, usedRate > 0, toleratedNanos);
+        MeanLatency.State read = readLatency.finishInterval(isQuiet, usedRate > 0, toleratedNanos);
         isIdle = sync == MeanLatency.State.IDLE && read == MeanLatency.State.IDLE;
-        if (sync == MeanLatency.State.SLOW || read == MeanLatency.State.SLOW) {
+        if (sync.isSlow() || read.isSlow()) {
             // Work that uses a small part of the rate is not the cause, and a spike must not cost it that rate.
             if (!isQuiet || 2 * usedRate > bytesPerSecond) {
-                bytesPerSecond = DECREASE_FACTOR * Math.min(bytesPerSecond, 2 * usedRate);
-                throttleReason = sync == MeanLatency.State.SLOW ? "fsync_latency" : "disk_read_latency";
+                double floor = sync == MeanLatency.State.OVERLOADED
+                        ? OVERLOAD_BYTES_PER_SECOND
+                        : Math.min(bytesPerSecond, (double) MIN_BYTES_PER_SECOND);
+                bytesPerSecond = Math.max(floor, DECREASE_FACTOR * Math.min(bytesPerSecond, 2 * usedRate));
+                throttleReason = sync.isSlow() ? "fsync_latency" : "disk_read_latency";
             }
         } else if (2 * usedRate > bytesPerSecond || bytesPerSecond < INITIAL_BYTES_PER_SECOND) {
-            bytesPerSecond *= isIdle ? IDLE_INCREASE_FACTOR : INCREASE_FACTOR;
+            double factor = isIdle ? IDLE_INCREASE_FACTOR : INCREASE_FACTOR;
+            bytesPerSecond = Math.min((double) MAX_BYTES_PER_SECOND, factor * bytesPerSecond);
         }
-        bytesPerSecond = Math.clamp(bytesPerSecond, (double) MIN_BYTES_PER_SECOND, (double) MAX_BYTES_PER_SECOND);
+        if (2 * usedRate < bytesPerSecond) {
+            throttleReason = null;
+        }
     }
 }

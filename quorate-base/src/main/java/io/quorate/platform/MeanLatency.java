@@ -13,10 +13,21 @@ final class MeanLatency {
     /** Small, because only the low readings of a busy period count, which would soon leave the lowest of them. */
     private static final double BUSY_WEIGHT = 0.005;
 
+    /** While paced work runs, the baseline needs about 17 s to rise 30 times, in which an overloaded disk can recover. */
+    private static final double MAX_RISE_FACTOR = 1.02;
+
+    private static final double OVERLOAD_RATIO = 4;
+    private static final double OVERLOAD_DELAY_NANOS = 4_000_000;
+
     enum State {
         IDLE,
         NORMAL,
-        SLOW
+        SLOW,
+        OVERLOADED;
+
+        boolean isSlow() {
+            return this == SLOW || this == OVERLOADED;
+        }
     }
 
     private final LongAdder sumNanos = new LongAdder();
@@ -30,7 +41,7 @@ final class MeanLatency {
     }
 
     /** The baseline rises only if {@code isQuiet}, which means that the paced work is at its floor or below. */
-    State finishInterval(boolean isQuiet, double toleratedDelayNanos) {
+    State finishInterval(boolean isQuiet, boolean hasPacedWork, double toleratedDelayNanos) {
         long count = sampleCount.sumThenReset();
         if (count == 0) {
             return State.IDLE;
@@ -39,7 +50,12 @@ final class MeanLatency {
         intervalCount++;
         if (isQuiet || intervalCount == 1 || meanNanos < baselineNanos) {
             double weight = Math.max(1.0 / intervalCount, isQuiet ? QUIET_WEIGHT : BUSY_WEIGHT);
-            baselineNanos += weight * (meanNanos - baselineNanos);
+            double maxNanos = hasPacedWork && intervalCount > 1 ? MAX_RISE_FACTOR * baselineNanos : meanNanos;
+            baselineNanos =
+                    Math.min(Math.max(maxNanos, baselineNanos), baselineNanos + weight * (meanNanos - baselineNanos));
+        }
+        if (meanNanos > OVERLOAD_RATIO * baselineNanos + OVERLOAD_DELAY_NANOS) {
+            return State.OVERLOADED;
         }
         return meanNanos > TOLERATED_RATIO * baselineNanos + toleratedDelayNanos ? State.SLOW : State.NORMAL;
     }

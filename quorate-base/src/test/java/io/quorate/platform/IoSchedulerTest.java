@@ -3,7 +3,6 @@ package io.quorate.platform;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.platform.IoBudget.Kind;
-import io.quorate.platform.IoScheduler.Compactions;
 import java.util.Random;
 import java.util.function.DoubleUnaryOperator;
 import org.junit.jupiter.api.Test;
@@ -22,9 +21,6 @@ class IoSchedulerTest {
     private DoubleUnaryOperator syncMillis = _ -> 0.5;
     private DoubleUnaryOperator readMillis = _ -> 0.2;
     private boolean hasRequests = true;
-    private long pendingBytes;
-    private long newPendingBytesPerSecond;
-    private long compactionRate;
     private long requestNanos;
 
     @ParameterizedTest
@@ -49,6 +45,22 @@ class IoSchedulerTest {
         assertThat(simulateSeconds(60, true)).isBetween(32.0, 48.0);
     }
 
+    /** The disk caches 500 MiB and sustains 20 MiB/s beside the other writes. */
+    @Test
+    void letsADiskRecoverWhoseSustainedBandwidthIsBelowTheUsualFloor() {
+        double[] cachedMebibytes = {0};
+        int[] slowIntervalCount = {0};
+        syncMillis = rate -> {
+            cachedMebibytes[0] = Math.clamp(cachedMebibytes[0] + (rate - 20) / INTERVALS_PER_SECOND, 0, 500);
+            slowIntervalCount[0] += cachedMebibytes[0] > 450 ? 1 : 0;
+            return cachedMebibytes[0] > 450 ? 20 : 0.5;
+        };
+        simulateSeconds(5, false);
+
+        assertThat(simulateSeconds(30, true)).isBetween(20.0, 50.0);
+        assertThat(slowIntervalCount[0]).isLessThan(30 * INTERVALS_PER_SECOND * 2 / 3);
+    }
+
     @Test
     void baselineDoesNotFollowTheLatencyThatALongBuildCauses() {
         syncMillis = rate -> 0.5 + rate / 1000;
@@ -64,19 +76,8 @@ class IoSchedulerTest {
         syncMillis = _ -> 20;
         assertThat(simulateSeconds(2, true)).isLessThan(64);
 
-        simulateSeconds(20, true);
+        simulateSeconds(30, true);
         assertThat(simulateSeconds(1, true)).isGreaterThan(1000);
-    }
-
-    @Test
-    void baselineIncludesTheCompactionsThatCannotWait() {
-        simulateSeconds(5, false);
-        newPendingBytesPerSecond = 90 * MIB;
-        pendingBytes = 600 * MIB;
-        syncMillis = rate -> 5 + rate / 1000;
-        simulateSeconds(20, false);
-
-        assertThat(simulateSeconds(10, true)).isGreaterThan(250);
     }
 
     @Test
@@ -110,28 +111,6 @@ class IoSchedulerTest {
     }
 
     @Test
-    void slowDiskLeavesABoundedBacklogAndTheFloorForBuilds() {
-        syncMillis = rate -> rate > 40 ? 50 : 0.5;
-        simulateSeconds(5, false);
-        newPendingBytesPerSecond = 100 * MIB;
-        simulateSeconds(120, true);
-
-        assertThat(simulateSeconds(10, true)).isGreaterThan(31);
-        assertThat(pendingBytes).isLessThan(10 * newPendingBytesPerSecond);
-        newPendingBytesPerSecond = 0;
-        simulateSeconds(15, true);
-        assertThat(pendingBytes).isZero();
-    }
-
-    @Test
-    void manyFilesInLevel0RemoveTheLimitOfCompactions() {
-        assertThat(scheduler.adjustRate(new Compactions(0, 0, 4))).isLessThan(200 * MIB);
-        assertThat(scheduler.adjustRate(new Compactions(0, 0, 10))).isGreaterThan(1000 * MIB);
-        assertThat(scheduler.adjustRate(new Compactions(0, Long.MAX_VALUE, 5000)))
-                .isGreaterThan(1000 * MIB);
-    }
-
-    @Test
     void unusedCreditDelaysOthersOnlyByItsOwnTimeAndIsNotSavedUp() {
         nowNanos += 60 * SECOND;
         assertThat(scheduler.reserveBytes(Kind.WRITE, scheduler.getBytesPerSecond()))
@@ -155,15 +134,12 @@ class IoSchedulerTest {
             }
             nowNanos = endNanos;
             totalBytes += writtenBytes;
-            pendingBytes += newPendingBytesPerSecond / INTERVALS_PER_SECOND;
-            long compactedBytes = Math.min(pendingBytes, compactionRate / INTERVALS_PER_SECOND);
-            pendingBytes -= compactedBytes;
             if (hasRequests) {
-                double rate = (double) (writtenBytes + compactedBytes) * INTERVALS_PER_SECOND / MIB;
+                double rate = (double) writtenBytes * INTERVALS_PER_SECOND / MIB;
                 scheduler.recordSyncLatency((long) (syncMillis.applyAsDouble(rate) * 1e6));
                 scheduler.recordReadLatency((long) (readMillis.applyAsDouble(rate) * 1e6));
             }
-            compactionRate = scheduler.adjustRate(new Compactions(compactedBytes, pendingBytes, 4));
+            scheduler.adjustRate();
         }
         return (double) totalBytes / seconds / MIB;
     }

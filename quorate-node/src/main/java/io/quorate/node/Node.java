@@ -251,7 +251,7 @@ public final class Node implements AutoCloseable {
         startReplication(engine);
         resources.register(eventReplicator.start());
         resources.register(disk).start();
-        resources.register(DiskScheduling.startTask(ioScheduler, store, options.memoryProfile(), registry));
+        resources.register(DiskScheduling.startTask(ioScheduler, options.memoryProfile(), registry));
         resources.register(checks).startTasks(migrations::isBuildRunning);
         resources.register(PeriodicTask.start(
                 "move keyspaces", KEYSPACE_MOVE_INTERVAL, new KeyspaceMover(store, applyLoop)::runRound));

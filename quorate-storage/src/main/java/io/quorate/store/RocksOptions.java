@@ -18,8 +18,6 @@ import org.rocksdb.Env;
 import org.rocksdb.HyperClockCache;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
-import org.rocksdb.RateLimiter;
-import org.rocksdb.RateLimiterMode;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileManager;
@@ -46,19 +44,10 @@ final class RocksOptions implements AutoCloseable {
 
     private static final long UNREACHABLE_FILE_BYTES = 1L << 61;
 
-    private static final long UNREACHABLE_BYTES_PER_SECOND = 1L << 36;
-
-    /** A flush can wait this long for each read of a new file's metadata. */
-    private static final long RATE_PERIOD_MICROS = 4_000;
-
     /** The delay of a log fsync grows with the size of the requests before it (journal/disk-scheduler.md). */
     private static final long WRITE_REQUEST_BYTES = 128 << 10;
 
     private static final long READ_REQUEST_BYTES = 256 << 10;
-
-    /** It counts reads, but not those of requests. A limit on writes would delay flushes, which apply waits for. */
-    private final RateLimiter compactionRate = new RateLimiter(
-            UNREACHABLE_BYTES_PER_SECOND, RATE_PERIOD_MICROS, RateLimiter.DEFAULT_FAIRNESS, RateLimiterMode.READS_ONLY);
 
     private final BloomFilter bloomFilter = new BloomFilter(10);
     private final WriteOptions writeOptions =
@@ -69,7 +58,6 @@ final class RocksOptions implements AutoCloseable {
     private final DBOptions databaseOptions;
     private final ColumnFamilyOptions keyspaceOptions;
     private final ColumnFamilyOptions filteredKeyspaceOptions;
-    private long polledReadBytes;
 
     RocksOptions(StoreOptions options, Cache cache, int tableFileCount) {
         this.cache = cache;
@@ -77,7 +65,6 @@ final class RocksOptions implements AutoCloseable {
         databaseOptions = createDatabaseOptions(options)
                 .setMaxOpenFiles(tableFileCount < MIN_FILE_COUNT_FOR_LAZY_OPEN ? -1 : MAX_OPEN_FILE_COUNT)
                 .setWriteBufferManager(writeBufferManager)
-                .setRateLimiter(compactionRate)
                 .setSstFileManager(fileManager);
         keyspaceOptions = createKeyspaceOptions(options).setTableFormatConfig(createTableConfig());
         // About 8 bits for each row of 200 bytes.
@@ -212,18 +199,6 @@ final class RocksOptions implements AutoCloseable {
         return fileManager.getTotalSize();
     }
 
-    /** Limits the bytes that compactions read from table files. */
-    void setCompactionRate(long bytesPerSecond) {
-        compactionRate.setBytesPerSecond(bytesPerSecond);
-    }
-
-    /** Returns the bytes that compactions have read since the previous call. One thread at a time may call it. */
-    long pollCompactionReadBytes() {
-        long previousBytes = polledReadBytes;
-        polledReadBytes = compactionRate.getTotalBytesThrough();
-        return polledReadBytes - previousBytes;
-    }
-
     WriteOptions getWriteOptions() {
         return writeOptions;
     }
@@ -235,7 +210,6 @@ final class RocksOptions implements AutoCloseable {
         databaseOptions.close();
         writeBufferManager.close();
         fileManager.close();
-        compactionRate.close();
         writeOptions.close();
         bloomFilter.close();
     }

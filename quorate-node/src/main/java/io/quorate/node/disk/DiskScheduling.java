@@ -6,8 +6,6 @@ import io.quorate.base.PeriodicTask;
 import io.quorate.cluster.MemoryProfile;
 import io.quorate.platform.BlockReadStatistics;
 import io.quorate.platform.IoScheduler;
-import io.quorate.store.CompactionPacer;
-import io.quorate.store.Store;
 import java.time.Duration;
 
 /** Runs a node's {@link IoScheduler}. */
@@ -18,17 +16,14 @@ public final class DiskScheduling {
     private static final Duration STANDARD_INTERVAL = Duration.ofMillis(100);
 
     private final IoScheduler scheduler;
-    private final CompactionPacer compactions;
     private long readCount = BlockReadStatistics.getReadCount();
     private long readNanos = BlockReadStatistics.getLatencyNanos();
 
-    private DiskScheduling(IoScheduler scheduler, Store store) {
+    private DiskScheduling(IoScheduler scheduler) {
         this.scheduler = scheduler;
-        compactions = new CompactionPacer(store, scheduler);
     }
 
-    public static PeriodicTask startTask(
-            IoScheduler scheduler, Store store, MemoryProfile profile, PrometheusRegistry registry) {
+    public static PeriodicTask startTask(IoScheduler scheduler, MemoryProfile profile, PrometheusRegistry registry) {
         GaugeWithCallback.builder()
                 .name("quorate_background_io_limit_bytes_per_second")
                 .help("The disk bandwidth that builds and snapshots may use; a read counts half")
@@ -37,7 +32,7 @@ public final class DiskScheduling {
         return PeriodicTask.start(
                 "schedule disk I/O",
                 profile == MemoryProfile.SMALL ? SMALL_PROFILE_INTERVAL : STANDARD_INTERVAL,
-                new DiskScheduling(scheduler, store)::finishInterval);
+                new DiskScheduling(scheduler)::finishInterval);
     }
 
     private void finishInterval() {
@@ -48,6 +43,6 @@ public final class DiskScheduling {
         if (readCount > previousCount) {
             scheduler.recordReadLatency((readNanos - previousNanos) / (readCount - previousCount));
         }
-        compactions.adjustRate();
+        scheduler.adjustRate();
     }
 }
