@@ -54,6 +54,13 @@ utilization of fewer loops from the cost of a statement on many, which is up to 
 **The product now samples for 100 ms, adds a loop after half a second above 85%, and removes loops while it predicts at most 80%.** On a loaded machine it settled on two loops and 106 µs for those reads, and on
 three and 82 to 95 µs for 20,000 writes/s. `ActiveLoopCountTest` has the new thresholds.
 
+Five cached nodes at peak load (`bench load --rows 1000000`), alternately. The host was busy and withheld more time from the former rule, so a small slowdown is not excluded.
+
+| Rule | Cores of the primary | Write p50, ms | Write p99, ms | Read p99, ms | Withheld, s |
+|---|---|---|---|---|---|
+| For 50% | 2.99; 2.81; 2.80 | 4.6; 2.3; 2.2 | 16.8; 7.0; 7.1 | 10.0; 3.0; 2.6 | 146; 98; 32 |
+| **For 70%** | 2.61; 2.55; 2.27 | 3.1; 2.3; 2.1 | 12.7; 9.9; 5.5 | 4.4; 2.7; 2.3 | 103; 48; 1 |
+
 The other candidates were not built. A router's connection already sends one batch for each iteration, and a direct connection has one request at a time, so no flush can be merged.
 In a profile of cold writes, the kernel took 42% of the loops' time, the unwinding of suspended statements about 3%, and no Java method over 2%.
 
