@@ -81,3 +81,6 @@ One profile of the event loops at twice that load, on a loaded machine, as share
 
 **The guess that the second attempt would be the main cost was wrong:** with its plan and admission it is about 6% of a replica's loops. The estimate shared one meter for each table, which overlapping
 writes rebuilt, during a build with a row converter. Each thread now has its own.
+
+A cached statement creates none of this state. At 5,000 writes/s and 10,000 reads/s on a cached table, the primary used 1.33, 1.03 and 1.25 cores in release 0.2.0, and 1.00, 1.37 and 1.08 with all changes
+up to `400590fd`, in alternating runs. The machine was loaded and the figures follow that load, so they exclude only a large regression.
