@@ -70,3 +70,8 @@ A cold build reads about 525 bytes and writes 245. The build's threads took 1.9 
 Building on the replicas first would have been the worst order here. Measure again once a miss is cheap.
 
 **Also seen.** `migration show` named the phase of a running node `unreachable` after it had deleted its build. It is now `suspended`.
+
+## With asynchronous reads, the worker and the disk scheduler
+
+**Question for separate machines.** Do five nodes with 2 GiB each now hold the peak load on 32 million rows, does the table fit, and what limits the migration then?
+One machine cannot answer it: its five nodes share one disk, and with the load generator they leave an idle-class worker almost nothing.
