@@ -26,9 +26,6 @@ final class SnapshotGuard {
     private static final Logger LOG = LoggerFactory.getLogger(SnapshotGuard.class);
     private static final String REASON = "it is comparing the snapshot that it has installed with other nodes";
 
-    /** Counted from the time at which the node could serve. */
-    private static final Duration COMPARISON_TIMEOUT = Duration.ofSeconds(5);
-
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
 
     /** The source, the receiver and a third node. */
@@ -99,7 +96,7 @@ final class SnapshotGuard {
             try {
                 isConfirmed = context.store().getGroupVersion().isAtLeast(GroupVersion.V4)
                         && context.listMembers(_ -> true).size() >= MIN_NODE_COUNT
-                        && compareTables(Deadline.after(COMPARISON_TIMEOUT));
+                        && compareTables();
                 LOG.info(
                         "compared the snapshot with other nodes: log_index={}, complete={}",
                         snapshotIndex,
@@ -128,15 +125,18 @@ final class SnapshotGuard {
     }
 
     /** Returns whether a third node has confirmed every range. A group with traffic compares only the first ranges. */
-    private boolean compareTables(Deadline deadline) {
+    private boolean compareTables() {
+        long comparisonStartNanos = System.nanoTime();
+        Deadline deadline = Deadline.after(ComparisonLimit.TIMEOUT);
+        int stepCount = 0;
         CheckPass pass = null;
         boolean isConfirmed = true;
         while (pass == null || !pass.isFinished()) {
             NodeId primary = context.replica().getRoleState().primary();
-            if (primary == null || deadline.isExpired()) {
+            long startNanos = System.nanoTime();
+            if (primary == null || ComparisonLimit.isReached(Duration.ofNanos(startNanos - comparisonStartNanos), stepCount)) {
                 return false;
             }
-            long startNanos = System.nanoTime();
             Request request = new Request(pass == null ? null : pass.listNextPositions());
             Response response = service.callNodes(Set.of(primary.name()), request, deadline.getRemaining())
                     .get(primary.name());
@@ -152,6 +152,7 @@ final class SnapshotGuard {
                 isConfirmed &= next.size() == remaining.size()
                         && response.ranges().stream().allMatch(this::isConfirmedByThirdNode);
                 pass = pass.advancePositions(next);
+                stepCount += response.ranges().isEmpty() ? 0 : 1;
                 if (response.ranges().isEmpty() && !pass.isFinished()) {
                     deadline.sleepAtMost(RETRY_INTERVAL);
                 } else if (!response.idle() && !pass.isFinished()) {
