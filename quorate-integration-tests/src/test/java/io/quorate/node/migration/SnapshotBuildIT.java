@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A node that installs a snapshot continues the build of its source. */
 class SnapshotBuildIT {
     @RegisterExtension
-    static final ClusterFixture CLUSTER = new ClusterFixture(1);
+    static final ClusterFixture CLUSTER = new ClusterFixture(1).withBinlogRetentionHours(0);
 
     /** An empty node needs a snapshot only once its peers have trimmed their logs. */
     @BeforeAll

@@ -134,7 +134,8 @@ final class SnapshotGuard {
         while (pass == null || !pass.isFinished()) {
             NodeId primary = context.replica().getRoleState().primary();
             long startNanos = System.nanoTime();
-            if (primary == null || ComparisonLimit.isReached(Duration.ofNanos(startNanos - comparisonStartNanos), stepCount)) {
+            if (primary == null
+                    || ComparisonLimit.isReached(Duration.ofNanos(startNanos - comparisonStartNanos), stepCount)) {
                 return false;
             }
             Request request = new Request(pass == null ? null : pass.listNextPositions());
