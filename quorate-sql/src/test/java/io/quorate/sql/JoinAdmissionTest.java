@@ -77,6 +77,68 @@ class JoinAdmissionTest extends EngineTestBase {
                 .isEqualTo("error 1142");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"REPEATABLE-READ", "READ-COMMITTED"})
+    void locksNewestRowInSubqueryOfSet(String isolation) {
+        first.executeAll("SET SESSION transaction_isolation = '" + isolation + "'", "BEGIN", JOIN);
+        second.executeAll("UPDATE s SET v = 11 WHERE id = 1");
+        first.executeAll("SET @v = (SELECT v FROM s WHERE id = 1)", "DO (SELECT v FROM s WHERE id = 2 FOR UPDATE)");
+        assertThat(first.execute("SELECT @v")).isEqualTo("11");
+        assertThat(second.execute("SELECT v FROM s WHERE id = 1 FOR UPDATE NOWAIT"))
+                .isEqualTo("error 3572");
+        assertThat(second.execute("SELECT v FROM s WHERE id = 1 FOR SHARE NOWAIT"))
+                .isEqualTo("11");
+        assertThat(second.execute("SELECT v FROM s WHERE id = 2 FOR SHARE NOWAIT"))
+                .isEqualTo("error 3572");
+    }
+
+    @Test
+    void waitsForRowLockInAutocommitSet() {
+        second.executeAll("BEGIN", "UPDATE s SET v = 11 WHERE id = 1");
+        var assignment = first.startStatement("SET @n = COALESCE(@n, 0) + 1, @v = (SELECT v FROM s WHERE id = 1)");
+        waitForState(1, "Waiting for row lock; blocked by 2");
+        second.executeAll("COMMIT");
+        assertThat(assignment.join().error()).isNull();
+        assertThat(first.execute("SELECT @n, @v")).isEqualTo("1|11");
+        assertThat(second.execute("SELECT v FROM s WHERE id = 1 FOR UPDATE NOWAIT"))
+                .isEqualTo("11");
+    }
+
+    @Test
+    void assignsNoValueOfUncommittedImage() {
+        log.pauseCommits();
+        var write = second.startStatement("UPDATE s SET v = 11 WHERE id = 1");
+        Polling.waitUntil("the update is submitted", () -> log.getPendingCount() == 1);
+        var assignment = first.startStatement("SET @v = (SELECT v FROM s WHERE id = 1)");
+        assertNoReply(write, assignment);
+        engine.stepDown();
+        assertThat(getSummary(assignment)).isEqualTo("error 1290");
+        assertThat(first.execute("SELECT @v")).isEqualTo("NULL");
+    }
+
+    @Test
+    void holdsSetDuringCutOver() {
+        CompletableFuture<TestSession.Reply> assignment;
+        try (TableHold hold = engine.holdWrites("t")) {
+            hold.getDrained().join();
+            assignment = first.startStatement("SET @v = (SELECT v FROM s WHERE id = 1), @n = (SELECT MAX(id) FROM t)");
+            assertNoReply(assignment);
+            log.replaceTable(addColumn(engine.getTable("t")));
+        }
+        assertThat(assignment.join().error()).isNull();
+        assertThat(first.execute("SELECT @v, @n")).isEqualTo("10|2");
+    }
+
+    @Test
+    void refusesSetOfReaderOnlyWhereItsLocksWouldRemain() {
+        TestSession reader = engine.openSession(Role.READER);
+        reader.executeAll("SET @v = (SELECT MAX(v) FROM s)", "BEGIN");
+        reader.executeAll("SET @n = (SELECT COUNT(*) FROM information_schema.engines)");
+        assertThat(reader.execute("SELECT @v")).isEqualTo("20");
+        assertThat(reader.execute("SET @v = (SELECT MAX(v) FROM s)")).isEqualTo("error 1235");
+        assertThat(reader.execute("SET @v = (SELECT MAX(v) FROM s FOR UPDATE)")).isEqualTo("error 1142");
+    }
+
     @Test
     void readsAllTablesAtOneSnapshot() {
         first.executeAll("SET SESSION transaction_isolation = 'READ-COMMITTED'");

@@ -17,6 +17,7 @@ public final class AssignmentConversion {
      */
     public static Expression convertOutput(
             Expression output, int position, ColumnType target, boolean mayUseTemporaryTable) {
+        refuseFloatQueryAsString(output, target);
         Evaluator value = new Evaluator.ColumnValue(position);
         boolean isConvertedJson =
                 output.getKind() == TypeKind.JSON && output.evaluator() instanceof Evaluator.Converted;
@@ -36,6 +37,7 @@ public final class AssignmentConversion {
     }
 
     public static Expression convertSource(Expression source, ColumnType target) {
+        refuseFloatQueryAsString(source, target);
         if (convertsTemporalToNumber(source, target)) {
             return convertTemporalForNumericColumn(source, target);
         }
@@ -69,6 +71,13 @@ public final class AssignmentConversion {
     private static SqlException createPlanDependenceError() {
         return SqlException.unsupported(
                 "storing a date or time from a grouped, sorted or nested query, or one of the target table, in a numeric column; add 0 to make it a number");
+    }
+
+    private static void refuseFloatQueryAsString(Expression source, ColumnType target) {
+        if (source.evaluator() instanceof Evaluator.FloatQueryResult
+                && target.kind().isString()) {
+            throw SqlException.unsupported("storing the FLOAT of a subquery in a string column without CAST");
+        }
     }
 
     private static boolean copiesColumn(Expression source) {

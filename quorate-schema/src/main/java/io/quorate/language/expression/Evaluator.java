@@ -76,6 +76,9 @@ public interface Evaluator {
     /** Returns the temporal result of a subquery that has a table or an aggregate. */
     record TemporalQueryResult(@Override Evaluator delegate) implements Delegating {}
 
+    /** Returns the FLOAT result of a subquery, which MySQL converts to 6 or 17 digits, depending on its plan. */
+    record FloatQueryResult(@Override Evaluator delegate) implements Delegating {}
+
     /** Selects among strings, of which one is a hexadecimal or bit literal and so has another value as a number. */
     record SelectedHexadecimal(@Override Evaluator delegate) implements Delegating {}
 

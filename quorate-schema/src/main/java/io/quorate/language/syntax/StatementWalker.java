@@ -75,8 +75,14 @@ public final class StatementWalker {
                 walkSelection(delete.selection());
             }
             case Statement.Explain explain -> walkStatement(explain.statement());
-            case Statement.SetVariables set -> walkAssignments(set.assignments());
-            case Statement.Do(List<Node> expressions) -> expressions.forEach(this::walkExpression);
+            case Statement.SetVariables set -> {
+                defaultMode = TableReference.Mode.EXPRESSION_SOURCE;
+                walkAssignments(set.assignments());
+            }
+            case Statement.Do(List<Node> expressions) -> {
+                defaultMode = TableReference.Mode.EXPRESSION_SOURCE;
+                expressions.forEach(this::walkExpression);
+            }
             case Statement.Kill kill -> walkExpression(kill.connectionId());
             case Statement.Show show -> walkPredicate(show.where());
             default -> {}

@@ -7,6 +7,8 @@ public record TableReference(TableSource.Named source, Mode mode, Statement.Lock
         SNAPSHOT,
         /** A table that an UPDATE or INSERT ... SELECT reads: shared locks at REPEATABLE READ, and otherwise a snapshot. */
         WRITE_SOURCE,
+        /** A table that SET or DO reads: shared locks if the session can take any, and otherwise a snapshot. */
+        EXPRESSION_SOURCE,
         SHARED,
         /** FOR UPDATE, or the target of a write. */
         EXCLUSIVE;

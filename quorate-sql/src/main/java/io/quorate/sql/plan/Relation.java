@@ -3,6 +3,7 @@ package io.quorate.sql.plan;
 import io.quorate.base.ErrorCode;
 import io.quorate.base.SqlException;
 import io.quorate.language.expression.Conversions;
+import io.quorate.language.expression.Evaluator;
 import io.quorate.language.expression.Expression;
 import io.quorate.language.expression.Types;
 import io.quorate.language.syntax.Node;
@@ -114,6 +115,10 @@ sealed interface Relation {
         ResultColumn first = branches.getFirst().columns().get(position);
         if (branches.size() == 1 && first.origin() != null) {
             return first;
+        }
+        if (branches.size() == 1
+                && branches.getFirst().outputs().get(position).evaluator() instanceof Evaluator.FloatQueryResult) {
+            throw SqlException.unsupported("the FLOAT of a subquery as a column of a derived table without CAST");
         }
         return ResultColumn.of(
                 first.name(),

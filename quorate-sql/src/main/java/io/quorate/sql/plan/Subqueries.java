@@ -169,6 +169,10 @@ public final class Subqueries {
             if (isHexadecimal) {
                 return scalar.withCoercibility(Coercibility.HEXADECIMAL);
             }
+            if (column.getKind() == TypeKind.FLOAT && (query.from() != null || !item.constant())) {
+                // Only a constant or a column becomes a string with the six digits of a FLOAT.
+                return scalar.markVolatile().mapEvaluator(Evaluator.FloatQueryResult::new);
+            }
             if (column.getKind().isTemporal()) {
                 return query.from() != null
                         ? scalar.mapEvaluator(Evaluator.TemporalQueryResult::new)

@@ -3,6 +3,7 @@ package io.quorate.sql.session;
 import io.quorate.base.ErrorCode;
 import io.quorate.base.SqlException;
 import io.quorate.commit.CommitService;
+import io.quorate.language.expression.Expression;
 import io.quorate.language.runtime.Suspension;
 import io.quorate.language.syntax.Statement;
 import io.quorate.sql.api.UpdateResult;
@@ -33,6 +34,30 @@ record DataStatementExecutor(StatementRunner runner, Execution execution) {
             return Outcome.RESULT_SET;
         }
         return executeWithLocks(statement, admission.admitLocks());
+    }
+
+    /** Evaluates an admitted expression of SET or DO. Its value or error waits for what a locking query's reply does. */
+    @Nullable
+    Object evaluateExpression(Expression expression) {
+        Object value;
+        try {
+            value = expression.evaluate(execution);
+        } catch (SqlException e) {
+            if (mayDependOnRows(e)) {
+                awaitExpressionObservations();
+            }
+            throw e;
+        }
+        awaitExpressionObservations();
+        return value;
+    }
+
+    private void awaitExpressionObservations() {
+        long epoch = execution.admission.getExpressionEpoch();
+        if (epoch != CommitService.NO_EPOCH) {
+            checkLayouts();
+            var _ = execution.awaitResult(confirmObservations(execution.getTransaction(), epoch));
+        }
     }
 
     private void runQuery(Statement.Select select, QueryPlan plan) {

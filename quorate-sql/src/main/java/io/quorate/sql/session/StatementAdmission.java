@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.quorate.base.ErrorCode;
 import io.quorate.base.SqlException;
+import io.quorate.commit.CommitService;
 import io.quorate.language.runtime.Role;
 import io.quorate.language.syntax.Statement;
 import io.quorate.language.syntax.TableReference;
@@ -45,6 +46,7 @@ final class StatementAdmission {
     private final Execution execution;
     private List<TableUse> tables = List.of();
     private TableHandle[] handles = {};
+    private long expressionEpoch = CommitService.NO_EPOCH;
 
     StatementAdmission(Execution execution) {
         this.execution = execution;
@@ -74,10 +76,34 @@ final class StatementAdmission {
 
     /** The first step for an expression of a statement without a plan, such as SET or DO. */
     void admitExpression() {
-        if (takesLocks()) {
-            throw SqlException.unsupported("a locking clause in a subquery of SET, DO, SHOW or KILL");
+        if (!takesLocks() || !namesUserTable()) {
+            admitQuery();
+            return;
         }
+        if (execution.getStatement() instanceof Statement.Show
+                || execution.getStatement() instanceof Statement.Kill
+                || TransactionRole.classifyStatement(execution) != TransactionRole.CONTINUES) {
+            throw SqlException.unsupported("a subquery that locks rows in SHOW, KILL or SET autocommit");
+        }
+        SqlSession session = execution.session;
+        if (hasMode(mode -> mode != TableReference.Mode.EXPRESSION_SOURCE)
+                || (session.options.role().includes(Role.WRITER) && !session.isReplicaSession())) {
+            // The value is assigned only after a confirmation, for which the statement cannot restart.
+            execution.control.requireWorker();
+            expressionEpoch = admitLocks();
+            return;
+        }
+        // Outside a transaction the locks would end with the statement, so a new snapshot protects as much.
         admitQuery();
+        if (session.isInTransaction() || !session.isAutocommit()) {
+            throw SqlException.unsupported(
+                    "a subquery of SET or DO in a transaction that cannot lock rows; use SELECT @name := ...");
+        }
+    }
+
+    /** Returns the epoch in which the subqueries of SET or DO lock rows, or {@link CommitService#NO_EPOCH}. */
+    long getExpressionEpoch() {
+        return expressionEpoch;
     }
 
     /** The first step for a statement that takes no locks. */
@@ -184,6 +210,7 @@ final class StatementAdmission {
         return switch (use.getMode()) {
             case SNAPSHOT -> false;
             case WRITE_SOURCE -> execution.getTransaction().isRepeatableRead() && !hasReplacingSnapshot(use);
+            case EXPRESSION_SOURCE -> expressionEpoch != CommitService.NO_EPOCH && !hasReplacingSnapshot(use);
             case SHARED -> !hasReplacingSnapshot(use);
             case EXCLUSIVE -> true;
         };

@@ -224,7 +224,7 @@ final class StatementExecutor {
     private Runnable evaluateAssignment(String name, Node node) {
         Expression operand = execution.bindExpression(node);
         Expression source = Conversions.toVariableValue(operand);
-        Object value = Conversions.encodeSignedness(source.evaluate(execution), source.type());
+        Object value = Conversions.encodeSignedness(evaluateExpression(source), source.type());
         boolean hasConnectionCollation =
                 Conversions.hasConnectionCollation(node, operand, execution.getConnectionCollation());
         return () -> execution.effects.storeUserVariable(
@@ -232,7 +232,11 @@ final class StatementExecutor {
     }
 
     private @Nullable Object evaluateNode(Node node) {
-        return Conversions.toVariableValue(execution.bindExpression(node)).evaluate(execution);
+        return evaluateExpression(Conversions.toVariableValue(execution.bindExpression(node)));
+    }
+
+    private @Nullable Object evaluateExpression(Expression expression) {
+        return new DataStatementExecutor(runner, execution).evaluateExpression(expression);
     }
 
     private void useDatabase(String database) {

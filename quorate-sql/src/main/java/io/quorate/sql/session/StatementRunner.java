@@ -248,7 +248,8 @@ final class StatementRunner {
 
     private boolean isRepeatable() {
         return execution != null
-                && execution.getStatement() instanceof Statement.DataStatement
+                && (execution.getStatement() instanceof Statement.DataStatement
+                        || execution.admission.getExpressionEpoch() != CommitService.NO_EPOCH)
                 && !session.isInTransaction()
                 && !execution.effects.isIrreversible();
     }
