@@ -75,3 +75,40 @@ Building on the replicas first would have been the worst order here. Measure aga
 
 **Question for separate machines.** Do five nodes with 2 GiB each now hold the peak load on 32 million rows, does the table fit, and what limits the migration then?
 One machine cannot answer it: its five nodes share one disk, and with the load generator they leave an idle-class worker almost nothing.
+
+**Method.** As above, with the defaults and **32 million rows**, at peak load, and without standby connections. `--warm-up 25s` in run A and `30s` in the others; only C was verified.
+A ran on one set of machines, B and C on another. Each column is one run. The hosts withheld 0.1 to 1.5 cores of a machine in A, and up to 0.6 in B and C.
+
+| | A: 297387df, no faults | B: ecb1ca58, no faults | C: ecb1ca58, faults (`--t0 80s`) |
+|---|---|---|---|
+| **Time; rows/s** | 202 s; 158,208 | **86 s; 372,607** | **134 s; 239,125** |
+| Limit | 15 s, by the disk | | |
+| Valid | No: 95% of the load completed, and nearly every limit failed | No: the write window, p99.9 and ratio | No: those, the read window (60 ms) and the cut-over gap (36 ms). All rows were right on four nodes. |
+| Ready: first; third; last | 163; 202 s; never | 45; 75; 86 s | 72; 112; 134 s |
+| Write p99 before → during, ms | 39 → 7,546 | 27 → 337 | 24 → 1,482 |
+| Read p99 before → during, ms | 7,676 → 5,700 | 9.1 → 15.6 | 10.4 → 20.6 |
+| *Cores of 8 before the migration, primary; mean replica* | | | |
+| Requests | 2.7; 2.7 | 1.8; 1.2 | |
+| Idle, with waits for the disk | 2.0; 1.9 | 3.2; 4.3 | |
+| *During the scan* | | | *New primary, from 14 s after the kill* |
+| Computing: requests | 2.6; 2.6 | 1.8; 1.2 | 2.4 |
+| Computing: build, in the worker and the node | 0.6; 0.5 | 0.7; 1.0 | 0.7 |
+| Computing: compactions | 0.6; 0.8 | 0.3; 0.3 | 0.7 |
+| Computing: apply, replication, log, JVM | 1.2; 0.9 | 1.3; 1.2 | 1.5 |
+| Sending: interrupts, the tunnel and other processes | 1.1; 1.0 | 1.2; 0.9 | 1.2 |
+| Idle while a thread waits for the disk | 0.4; 0.6 | 0.5; 0.7 | 0.4 |
+| Idle otherwise | 1.2; 0.8 | 1.7; 2.2 | 1.0 |
+| Withheld by the host | 0.2; 0.6 | 0.4; 0.3 | 0.1 |
+| Worker threads waiting for a core | 1.1; 1.2 | 1.6; 1.4 | 2.0 |
+| Peak files of a node, over the table's 8,442 MiB | 2.2, and 2.3 on the slowest | 2.0 | 2.0 to 2.1 |
+| **Why the last were last** | One replica left the bulk load with 18 GB of pending compactions, filled its disk and deleted its build | The primary had the least spare time. The replica with the slowest scan was ready 0.6 s before it. | The new primary. Both restarted nodes were ready **first**. |
+
+1. **The peak load is held, and the table fits.** A read costs a replica's loops 88 µs instead of 350, and a write the primary's 59 µs instead of 157.
+2. **In A, up to half of the cold statements still reached a worker thread.** Their reads carried `RWF_NOWAIT`, which these machines refused 2,000 to 7,400 times a second. That cost each replica about 1.4 cores.
+   No run on one machine had shown it. B also has the larger row cache, fuller event loops and cheaper compactions, so its gain is not that of one change.
+3. **The primary's write tail is what remains.** Write p99 is 24 to 27 ms with no migration, so the 25 ms window has no room. The slowest writes wait for their disk read.
+4. **A failover takes 11 s to recover from, and 2 are allowed.** The write gap was 241 ms. The new primary then completed 19,000 to 26,000 writes/s for 4 s, and at most 41,000 afterwards. It compiled its write path,
+   and without a filter of unique keys it made 31,000 disk reads a second instead of 19,000.
+5. **The worker does not get the idle time.** Its threads wait for a core longer than they run, while two cores idle. The fastest replica did 700,000 rows/s.
+
+**Wrong guess, again.** Once a miss is cheap, the primary is last, as with a cached table. In C a majority was ready 22 s before the cut-over, and in B 11 s. "Replicas first" is worth trying after all.
