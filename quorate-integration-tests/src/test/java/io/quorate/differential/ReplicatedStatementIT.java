@@ -113,6 +113,31 @@ class ReplicatedStatementIT {
         assertSameState(name);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ADD f FLOAT DEFAULT 1.2345678, ADD g FLOAT DEFAULT 16777215, ADD h FLOAT DEFAULT -3.4028234e38",
+                "ADD d DOUBLE DEFAULT -1.2345678901234567e-100",
+                "ADD c TIMESTAMP DEFAULT (CURDATE())",
+                "ADD c TIMESTAMP DEFAULT ('2024-01-01 00:00:00')",
+                "ADD c TIME(6) DEFAULT (NOW(6))",
+                "ADD c DATE DEFAULT (CURDATE()), ADD d TIME DEFAULT (UTC_TIMESTAMP())",
+                "RENAME INDEX by_a TO renamed; ADD id INT AUTO_INCREMENT PRIMARY KEY",
+                "DROP KEY by_a; ADD UNIQUE by_a (a); DROP KEY by_b, ADD UNIQUE by_b (b); ADD id INT AUTO_INCREMENT UNIQUE"
+            })
+    void reproducesValuesOfAddedColumns(String changes) throws SQLException {
+        startReplication("added" + Integer.toUnsignedString(changes.hashCode()));
+        executeSql(
+                source,
+                "SET time_zone = '+05:30'",
+                "CREATE TABLE t (a INT NOT NULL, b INT NOT NULL, UNIQUE by_a (a), UNIQUE by_b (b))",
+                "INSERT INTO t VALUES (1, 3), (2, 2), (3, 1)");
+        for (String clauses : changes.split("; ", -1)) {
+            executeSql(source, "ALTER TABLE t " + clauses);
+        }
+        assertSameState(changes);
+    }
+
     private String readDefinition() throws SQLException {
         try (Statement statement = source.createStatement();
                 ResultSet result = statement.executeQuery("SHOW CREATE TABLE t")) {

@@ -7,29 +7,20 @@ import io.quorate.node.changes.SchemaChange;
 import io.quorate.schema.CheckConstraint;
 import io.quorate.schema.Collation;
 import io.quorate.schema.Column;
-import io.quorate.schema.ColumnDefault;
 import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.RowNumberColumn;
 import io.quorate.schema.SqlQuoting;
 import io.quorate.schema.TableChange;
 import io.quorate.schema.TableDefinition;
-import io.quorate.schema.TypeKind;
-import io.quorate.schema.value.Temporals;
 import io.quorate.sql.metadata.DefinitionFormatter;
 import io.quorate.store.catalog.CatalogTransition;
-import java.math.BigDecimal;
-import java.time.Instant;
-import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Derives the ALTER TABLE statement of a cut-over from the two definitions. The submitted text would not do: a revert has
@@ -42,12 +33,10 @@ final class AlterQuery {
     private final List<String> clauses = new ArrayList<>();
 
     private AlterQuery(TableDefinition source, TableDefinition target, ZoneId conversionZone) {
-        this.source = DdlQueries.omitUnkeyedAutoIncrement(source);
-        this.target = DdlQueries.omitUnkeyedAutoIncrement(target);
+        this.source = DdlQueries.adaptDefaults(source);
+        this.target = DdlQueries.adaptDefaults(target);
         boolean usesZone = new TableChange(source, target).dependsOnTimeZone()
-                || listAddedColumns()
-                        .anyMatch(column -> column.type().kind() != TypeKind.TIMESTAMP
-                                && findStartTime(column, conversionZone) != null);
+                || listAddedColumns().stream().anyMatch(InitialValues::dependsOnTimeZone);
         zone = usesZone ? conversionZone : ZoneOffset.UTC;
     }
 
@@ -80,43 +69,18 @@ final class AlterQuery {
         if (isRenamed) {
             clauses.add("RENAME TO " + DdlQueries.formatName(target));
         }
-        // Each candidate is the start time, truncated to the precision of its column.
-        Instant startTime = listAddedColumns()
-                .flatMap(column -> Stream.ofNullable(findStartTime(column, zone)))
-                .max(Comparator.naturalOrder())
-                .orElse(null);
         return new Query(
                 "ALTER TABLE " + DdlQueries.formatName(source) + " " + String.join(", ", clauses),
                 source.database(),
                 true,
                 zone,
-                startTime);
+                InitialValues.findStartTime(listAddedColumns(), zone));
     }
 
-    private Stream<Column> listAddedColumns() {
-        return target.declaredColumns().stream().filter(column -> findDeclaredPosition(source, column.id()) < 0);
-    }
-
-    /** Returns a value of NOW() that gives the existing rows the initial value of {@code column}, if that depends on it. */
-    private static @Nullable Instant findStartTime(Column column, ZoneId zone) {
-        ColumnDefault.Function function = switch (column.defaultValue()) {
-            case ColumnDefault.CurrentTimestamp _ -> ColumnDefault.Function.NOW;
-            case ColumnDefault.Call call -> call.function();
-            default -> null;
-        };
-        if (function == null) {
-            return null;
-        }
-        Object value = column.initialValue();
-        ZoneId valueZone = function == ColumnDefault.Function.UTC_TIMESTAMP ? ZoneOffset.UTC : zone;
-        if (value instanceof Instant instant) {
-            return instant.atZone(zone).withZoneSameLocal(valueZone).toInstant();
-        }
-        if (function == ColumnDefault.Function.UNIX_TIMESTAMP) {
-            return value == null ? null : Instant.ofEpochSecond(new BigDecimal(value.toString()).longValue());
-        }
-        LocalDateTime time = value == null ? null : Temporals.toDateTime(value, zone);
-        return time == null ? null : time.atZone(valueZone).toInstant();
+    private List<Column> listAddedColumns() {
+        return target.declaredColumns().stream()
+                .filter(column -> findDeclaredPosition(source, column.id()) < 0)
+                .toList();
     }
 
     private static int findDeclaredPosition(TableDefinition table, int columnId) {
@@ -181,17 +145,20 @@ final class AlterQuery {
     }
 
     private void addIndexClauses() {
-        for (IndexDefinition index : subtractIndexes(source, target)) {
+        for (IndexDefinition index : listReplacedIndexes(source)) {
             clauses.add(index.isDeclaredPrimary() ? "DROP PRIMARY KEY" : "DROP KEY " + quoteIdentifier(index.name()));
         }
-        for (IndexDefinition index : subtractIndexes(target, source)) {
+        for (IndexDefinition index : listReplacedIndexes(target)) {
             clauses.add("ADD " + DefinitionFormatter.formatIndex(target, index));
+        }
+        if (promotesUniqueIndex()) {
+            // MySQL can otherwise ignore an index that one statement drops and adds.
+            clauses.add("FORCE");
         }
         // MySQL keeps the visibility of an index that one statement drops and adds.
         for (IndexDefinition index : target.declaredIndexes()) {
             if (source.findIndex(index.name())
-                    .filter(previous -> previous.visible() != index.visible()
-                            && omitStorage(previous).equals(omitStorage(index)))
+                    .filter(previous -> previous.visible() != index.visible() && isKept(index))
                     .isPresent()) {
                 clauses.add(
                         "ALTER INDEX " + quoteIdentifier(index.name()) + (index.visible() ? " VISIBLE" : " INVISIBLE"));
@@ -199,12 +166,31 @@ final class AlterQuery {
         }
     }
 
-    private static List<IndexDefinition> subtractIndexes(TableDefinition table, TableDefinition other) {
-        List<IndexDefinition> otherIndexes =
-                other.declaredIndexes().stream().map(AlterQuery::omitStorage).toList();
-        return table.declaredIndexes().stream()
-                .filter(index -> !otherIndexes.contains(omitStorage(index)))
-                .toList();
+    private List<IndexDefinition> listReplacedIndexes(TableDefinition table) {
+        return table.declaredIndexes().stream().filter(index -> !isKept(index)).toList();
+    }
+
+    /**
+     * Without a primary key, MySQL stores and numbers the rows in the order of the first suitable unique index, and
+     * puts the kept indexes before the added ones. So when another index becomes the first, no other unique index is kept.
+     */
+    private boolean isKept(IndexDefinition index) {
+        boolean mayPrecedeClustered =
+                promotesUniqueIndex() && index.unique() && !isSameIndex(target.primaryKey(), index);
+        return !mayPrecedeClustered && hasIndex(source, index) && hasIndex(target, index);
+    }
+
+    private boolean promotesUniqueIndex() {
+        IndexDefinition clustered = target.primaryKey();
+        return !clustered.isDeclaredPrimary() && !clustered.isHidden() && !isSameIndex(clustered, source.primaryKey());
+    }
+
+    private static boolean hasIndex(TableDefinition table, IndexDefinition index) {
+        return table.declaredIndexes().stream().anyMatch(other -> isSameIndex(other, index));
+    }
+
+    private static boolean isSameIndex(IndexDefinition first, IndexDefinition second) {
+        return omitStorage(first).equals(omitStorage(second));
     }
 
     /** Keeps what only a new index can change. */

@@ -6,9 +6,12 @@ import static java.util.stream.Collectors.joining;
 
 import io.quorate.node.changes.SchemaChange;
 import io.quorate.schema.Collation;
+import io.quorate.schema.Column;
 import io.quorate.schema.ColumnDefault;
 import io.quorate.schema.DatabaseDefinition;
 import io.quorate.schema.TableDefinition;
+import io.quorate.schema.value.Text;
+import io.quorate.schema.value.ValueFormat;
 import io.quorate.sql.metadata.DefinitionFormatter;
 import io.quorate.store.catalog.CatalogChange;
 import io.quorate.transaction.InternalDatabase;
@@ -46,15 +49,25 @@ final class DdlQueries {
                 .toList();
     }
 
-    /** An import adds the secondary indexes last, and MySQL refuses AUTO_INCREMENT until the column has one. */
-    static TableDefinition omitUnkeyedAutoIncrement(TableDefinition table) {
+    /** Returns {@code table} with the defaults that a statement for MySQL must print. */
+    static TableDefinition adaptDefaults(TableDefinition table) {
         return table.withColumns(table.columns().stream()
-                .map(column -> column.isAutoIncrement()
-                                && table.indexes().stream()
-                                        .noneMatch(index -> index.columnIds().getFirst() == column.id())
-                        ? column.withDefault(new ColumnDefault.None())
-                        : column)
+                .map(column -> column.withDefault(adaptDefault(table, column)))
                 .toList());
+    }
+
+    private static ColumnDefault adaptDefault(TableDefinition table, Column column) {
+        return switch (column.defaultValue()) {
+            // An import adds the secondary indexes last, and MySQL refuses AUTO_INCREMENT until the column has one.
+            case ColumnDefault.AutoIncrement _
+            when table.indexes().stream().noneMatch(index -> index.columnIds().getFirst() == column.id()) ->
+                new ColumnDefault.None();
+            // SHOW CREATE TABLE omits digits, but the existing rows get the exact value.
+            case ColumnDefault.Constant(Number number)
+            when number instanceof Float || number instanceof Double ->
+                new ColumnDefault.Constant(Text.of(ValueFormat.format(number.doubleValue(), 0, ZoneOffset.UTC)));
+            default -> column.defaultValue();
+        };
     }
 
     static String formatName(TableDefinition table) {
@@ -87,7 +100,7 @@ final class DdlQueries {
                 .sum();
         return new Query(
                 DefinitionFormatter.formatTable(
-                        omitUnkeyedAutoIncrement(table), autoIncrement == 0 ? 1 : autoIncrement, ZoneOffset.UTC),
+                        adaptDefaults(table), autoIncrement == 0 ? 1 : autoIncrement, ZoneOffset.UTC),
                 table.database());
     }
 

@@ -1,0 +1,87 @@
+package io.quorate.node.binlog;
+
+import io.quorate.schema.Column;
+import io.quorate.schema.ColumnDefault;
+import io.quorate.schema.TypeKind;
+import io.quorate.schema.value.Temporals;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
+import java.time.temporal.ChronoUnit;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Derives the session state in which MySQL gives the existing rows the initial values of added columns. */
+final class InitialValues {
+    /** Supplies the date if no column has one. MySQL takes a start time of 0 as unset. */
+    private static final Instant EARLIEST_START_TIME = Instant.parse("2000-01-01T00:00:00Z");
+
+    private InitialValues() {}
+
+    /** A constant is printed in the zone of the statement, but an expression keeps its text. */
+    static boolean dependsOnTimeZone(Column column) {
+        boolean isTimestamp = column.type().kind() == TypeKind.TIMESTAMP;
+        return switch (column.defaultValue()) {
+            case ColumnDefault.CurrentTimestamp _ -> !isTimestamp;
+            case ColumnDefault.Call _ -> true;
+            case ColumnDefault.ConstantExpression _ -> column.type().kind().isTemporal();
+            default -> false;
+        };
+    }
+
+    /**
+     * Returns a value of NOW() that reproduces the initial values of {@code columns}, or null if none depends on it. Each
+     * value is the start time truncated to the precision of its column, so the latest one fits all.
+     */
+    static @Nullable Instant findStartTime(List<Column> columns, ZoneId zone) {
+        Instant datedTime = findLatestTime(
+                columns.stream().filter(column -> column.type().kind() != TypeKind.TIME), zone, EARLIEST_START_TIME);
+        return findLatestTime(columns.stream(), zone, datedTime == null ? EARLIEST_START_TIME : datedTime);
+    }
+
+    private static @Nullable Instant findLatestTime(Stream<Column> columns, ZoneId zone, Instant earliestTime) {
+        return columns.flatMap(column -> Stream.ofNullable(findTruncatedTime(column, zone, earliestTime)))
+                .max(Comparator.naturalOrder())
+                .orElse(null);
+    }
+
+    /** A time of day stands for its first occurrence from the second of {@code earliestTime} on. */
+    private static @Nullable Instant findTruncatedTime(Column column, ZoneId zone, Instant earliestTime) {
+        ColumnDefault.Function function = switch (column.defaultValue()) {
+            case ColumnDefault.CurrentTimestamp _ -> ColumnDefault.Function.NOW;
+            case ColumnDefault.Call call -> call.function();
+            default -> null;
+        };
+        Object value = column.initialValue();
+        if (function == null || value == null) {
+            return null;
+        }
+        ZoneId valueZone = function == ColumnDefault.Function.UTC_TIMESTAMP ? ZoneOffset.UTC : zone;
+        if (value instanceof Instant instant) {
+            return instant.atZone(zone).withZoneSameLocal(valueZone).toInstant();
+        }
+        if (function == ColumnDefault.Function.UNIX_TIMESTAMP) {
+            return Instant.ofEpochSecond(new BigDecimal(value.toString()).longValue());
+        }
+        if (value instanceof Duration timeOfDay) {
+            ZonedDateTime earliest =
+                    earliestTime.truncatedTo(ChronoUnit.SECONDS).atZone(valueZone);
+            ZonedDateTime time = earliest.with(LocalTime.MIDNIGHT.plus(timeOfDay));
+            return function == ColumnDefault.Function.CURDATE
+                    ? null
+                    : (time.isBefore(earliest) ? time.plusDays(1) : time).toInstant();
+        }
+        LocalDateTime time = column.type().kind() == TypeKind.YEAR
+                ? LocalDate.ofYearDay(((Number) value).intValue(), 1).atStartOfDay()
+                : Temporals.toDateTime(value, zone);
+        return time == null ? null : time.atZone(valueZone).toInstant();
+    }
+}
