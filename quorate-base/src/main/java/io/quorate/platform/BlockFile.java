@@ -24,9 +24,11 @@ public final class BlockFile implements AutoCloseable {
     private static final long O_DIRECT = SystemCall.IS_AARCH64 ? 0x10000 : 0x4000;
 
     // The mask bits and the layout of struct statx.
+    private static final int STATX_NLINK = 0x4;
     private static final int STATX_SIZE = 0x200;
     private static final int STATX_DIOALIGN = 0x2000;
     private static final int STATX_BYTES = 256;
+    private static final int LINK_COUNT_OFFSET = 16;
     private static final int SIZE_OFFSET = 40;
     private static final int DIRECT_ALIGNMENT_OFFSET = 156;
 
@@ -63,14 +65,32 @@ public final class BlockFile implements AutoCloseable {
             }
             SystemCall.OPENAT.checkResult(descriptor, path);
             MemorySegment status = arena.allocate(STATX_BYTES, Long.BYTES);
-            long emptyName = arena.allocateFrom("").address();
-            long result = SystemCall.STATX.invoke(
-                    descriptor, emptyName, AT_EMPTY_PATH, STATX_SIZE | STATX_DIOALIGN, status.address());
+            long result = readStatus(descriptor, status, arena);
             if (result < 0) {
                 SystemCall.CLOSE.invoke(descriptor, 0);
             }
             SystemCall.STATX.checkResult(result, path);
             return new BlockFile(path, (int) descriptor, hasDirectFlag, status);
+        }
+    }
+
+    /** Returns 0, or the negated errno. */
+    private static long readStatus(long descriptor, MemorySegment status, Arena arena) {
+        long emptyName = arena.allocateFrom("").address();
+        return SystemCall.STATX.invoke(
+                descriptor, emptyName, AT_EMPTY_PATH, STATX_NLINK | STATX_SIZE | STATX_DIOALIGN, status.address());
+    }
+
+    /** Returns whether the file system confirms that the file has no name any more. */
+    boolean isUnlinked() throws IOException {
+        retainDescriptor();
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment status = arena.allocate(STATX_BYTES, Long.BYTES);
+            return readStatus(descriptor, status, arena) == 0
+                    && (status.get(JAVA_INT, 0) & STATX_NLINK) != 0
+                    && status.get(JAVA_INT, LINK_COUNT_OFFSET) == 0;
+        } finally {
+            releaseDescriptor();
         }
     }
 

@@ -1,5 +1,6 @@
 package io.quorate.log;
 
+import io.quorate.platform.FileDeleter;
 import io.quorate.platform.Directories;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -38,6 +39,9 @@ final class SegmentPool implements AutoCloseable {
     private final BlockingQueue<Path> freeFiles = new ArrayBlockingQueue<>(MAX_FREE_FILE_COUNT);
     private final ExecutorService executor = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("log-prewriter").daemon().factory());
+    private final ExecutorService deletionExecutor = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("log-deleter").daemon().factory());
+    private volatile boolean isClosed;
 
     /** Confined to the thread that takes files. */
     private long lastTakeNanos = System.nanoTime();
@@ -72,7 +76,7 @@ final class SegmentPool implements AutoCloseable {
     /** Accepts a file that holds no retained entry. */
     void releaseFile(Path path) {
         if (path.toFile().length() != segmentBytes || !freeFiles.offer(path)) {
-            executor.execute(() -> deleteFile(path));
+            deletionExecutor.execute(() -> deleteFile(path, !isClosed));
         }
     }
 
@@ -125,8 +129,12 @@ final class SegmentPool implements AutoCloseable {
     }
 
     static void deleteFile(Path path) {
+        deleteFile(path, false);
+    }
+
+    private static void deleteFile(Path path, boolean isPaced) {
         try {
-            Files.deleteIfExists(path);
+            var _ = isPaced ? FileDeleter.PROCESS.deleteFile(path) : Files.deleteIfExists(path);
         } catch (IOException e) {
             LOG.warn("cannot delete an unused log segment: path={}, error={}", path, e.getMessage());
         }
@@ -134,6 +142,8 @@ final class SegmentPool implements AutoCloseable {
 
     @Override
     public void close() {
+        isClosed = true;
         executor.close();
+        deletionExecutor.close();
     }
 }

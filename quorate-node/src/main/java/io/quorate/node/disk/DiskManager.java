@@ -2,6 +2,7 @@ package io.quorate.node.disk;
 
 import static java.util.Objects.requireNonNull;
 
+import io.quorate.platform.FileDeleter;
 import io.quorate.base.PeriodicTask;
 import io.quorate.cluster.admin.NodeStatus;
 import io.quorate.migration.DiskSpace;
@@ -109,6 +110,9 @@ public final class DiskManager implements AutoCloseable {
         policy.setAdmittedBytes(appliedBytes);
 
         DiskUsage usage = meter.measureUsage(driver.getRetainedLog());
+        // Blocks that wait for their release would count as used, and the log would be trimmed for them again.
+        FileDeleter.PROCESS.setSpaceLow(usage.tableSpace().isBelow(Threshold.RETENTION)
+                || usage.getLogSpace().isBelow(Threshold.RETENTION));
         if (usage.tableSpace().isBelow(Threshold.RETENTION)) {
             usage = usage.withCompactionBytes(store.measureCompactionBytes());
         }

@@ -1,5 +1,6 @@
 package io.quorate.migration.sort;
 
+import io.quorate.platform.FileDeleter;
 import io.quorate.base.ByteReader;
 import io.quorate.base.ByteWriter;
 import io.quorate.migration.pacing.Throttle;
@@ -48,7 +49,7 @@ public record SortedRun(Path path, long dataBytes, int maxFrameBytes) {
 
     public static void deleteRuns(List<SortedRun> runs, Throttle throttle) throws IOException {
         for (SortedRun run : runs) {
-            if (Files.deleteIfExists(run.path)) {
+            if (FileDeleter.PROCESS.deleteFile(run.path)) {
                 throttle.chargeDeletion(run.dataBytes);
             }
         }

@@ -1,5 +1,6 @@
 package io.quorate.store.bulk;
 
+import io.quorate.platform.FileDeleter;
 import io.quorate.store.sst.FileReference;
 import java.io.Closeable;
 import java.io.IOException;
@@ -38,7 +39,7 @@ public final class FileLinks implements Closeable {
     @Override
     public void close() throws IOException {
         for (Path link : filesByLink.keySet()) {
-            Files.deleteIfExists(link);
+            FileDeleter.PROCESS.deleteFile(link);
         }
     }
 }
