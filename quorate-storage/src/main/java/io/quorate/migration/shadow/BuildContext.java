@@ -41,11 +41,11 @@ record BuildContext(
         return environment.store().openLatestView();
     }
 
-    /** A shadow table that fits in memory is cached at the cut-over. A larger one would only evict the readers' pages. */
+    /** A shadow table that fits in memory is cached at the cut-over. A larger one would only evict the readers' pages, and the kernel's read-ahead would send requests of several MiB to a disk that statements wait for. */
     FileAccess selectFileAccess() {
         long totalBytes =
                 environment.store().estimateTableBytes() + keyspaces.source().estimateBytes();
-        return totalBytes <= limits().maxCachedBytes()
+        return totalBytes <= limits().maxCachedBytes() && !environment.store().isDiskBound()
                 ? FileAccess.CACHED
                 : FileAccess.selectDirectIfSupported(manifest.getPath());
     }
