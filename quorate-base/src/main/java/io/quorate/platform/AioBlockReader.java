@@ -30,6 +30,7 @@ public final class AioBlockReader implements BlockReader, AutoCloseable {
 
     private final AioContext context;
     private final boolean isOnEventLoop;
+    private final ReadDepthLimit depthLimit;
     private final LongSupplier nanoClock;
     private final NativeMemory slotMemory;
     private final @Nullable SubmittedRead[] submittedReads;
@@ -43,7 +44,9 @@ public final class AioBlockReader implements BlockReader, AutoCloseable {
     private long allocatedBytes;
     private boolean isClosed;
 
-    AioBlockReader(int slotCount, int eventDescriptor, LongSupplier nanoClock) throws IOException {
+    AioBlockReader(int slotCount, int eventDescriptor, ReadDepthLimit depthLimit, LongSupplier nanoClock)
+            throws IOException {
+        this.depthLimit = depthLimit;
         context = new AioContext(slotCount, eventDescriptor);
         isOnEventLoop = eventDescriptor != AioContext.NO_EVENT_DESCRIPTOR;
         this.nanoClock = nanoClock;
@@ -59,7 +62,7 @@ public final class AioBlockReader implements BlockReader, AutoCloseable {
 
     /** Opens a reader with at most {@code slotCount} reads in flight, which signals {@code completions} after each. */
     public static AioBlockReader openForEventLoop(int slotCount, EventDescriptor completions) throws IOException {
-        return new AioBlockReader(slotCount, completions.getNumber(), System::nanoTime);
+        return new AioBlockReader(slotCount, completions.getNumber(), ReadDepthLimit.PROCESS, System::nanoTime);
     }
 
     @Override
@@ -80,7 +83,7 @@ public final class AioBlockReader implements BlockReader, AutoCloseable {
         return freeSlots.length - freeSlotCount;
     }
 
-    /** Passes the queued reads to the kernel in one system call, as far as there are slots. */
+    /** Passes the queued reads to the kernel in one system call, as far as the slots and the depth limit allow. */
     public void submitReads() {
         while (!queuedReads.isEmpty()) {
             if (isClosed) {
@@ -99,7 +102,8 @@ public final class AioBlockReader implements BlockReader, AutoCloseable {
     private boolean submitBatch() {
         int count = 0;
         long byteCount = 0;
-        while (!queuedReads.isEmpty() && freeSlotCount > 0 && allocatedBytes < MAX_ALLOCATED_BYTES) {
+        int grantedCount = depthLimit.acquireReads(getSubmittedCount(), Math.min(queuedReads.size(), freeSlotCount));
+        while (!queuedReads.isEmpty() && count < grantedCount && allocatedBytes < MAX_ALLOCATED_BYTES) {
             BlockRead read = queuedReads.removeFirst();
             try {
                 batchSlots[count] = prepareRead(read);
@@ -108,6 +112,9 @@ public final class AioBlockReader implements BlockReader, AutoCloseable {
             } catch (IOException e) {
                 read.deliverFailure(Failure.REFUSED, e);
             }
+        }
+        if (count < grantedCount) {
+            depthLimit.releaseReads(grantedCount - count, getSubmittedCount());
         }
         if (count == 0) {
             return false;
@@ -184,6 +191,7 @@ public final class AioBlockReader implements BlockReader, AutoCloseable {
         }
         submittedReads[slot] = null;
         freeSlots[freeSlotCount++] = slot;
+        depthLimit.releaseReads(1, getSubmittedCount());
     }
 
     /** Fails the reads that are older than {@link #READ_TIMEOUT}. Linux cannot cancel them, so they keep their slots. */

@@ -70,7 +70,7 @@ final class AioContext implements AutoCloseable {
         requests.set(JAVA_LONG, request + REQUEST_OFFSET, offset);
     }
 
-    /** Returns how many of {@code slots[start..end)} the kernel accepted, or the negated errno for the first. Blocks while the device's queue is full. */
+    /** Returns how many of {@code slots[start..end)} the kernel accepted, or the negated errno for the first. Blocks while the device's queue is full; see {@link ReadDepthLimit}. */
     int submitReads(int[] slots, int start, int end) {
         for (int i = start; i < end; i++) {
             batch.setAtIndex(JAVA_LONG, i - start, requests.address() + REQUEST_BYTES * slots[i]);

@@ -46,7 +46,8 @@ public final class BlockingBlockReader implements BlockReader {
             return reader;
         }
         try {
-            return new AioBlockReader(SLOT_COUNT, AioContext.NO_EVENT_DESCRIPTOR, System::nanoTime);
+            return new AioBlockReader(
+                    SLOT_COUNT, AioContext.NO_EVENT_DESCRIPTOR, ReadDepthLimit.PROCESS, System::nanoTime);
         } catch (IOException _) {
             // The event loops report the refusal. It costs a microsecond, so the next batch asks again.
             UNOPENED_READERS.release();

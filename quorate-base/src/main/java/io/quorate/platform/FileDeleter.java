@@ -55,7 +55,8 @@ public final class FileDeleter {
             boolean isDeleted = Files.deleteIfExists(path);
             // A file without a name cannot get another link, so this check has no race.
             if (isDeleted && file != null && channel != null && file.isUnlinked()) {
-                truncateInSteps(channel, Objects.requireNonNull(path.toAbsolutePath().getParent()));
+                truncateInSteps(
+                        channel, Objects.requireNonNull(path.toAbsolutePath().getParent()));
             }
             return isDeleted;
         }

@@ -32,6 +32,7 @@ final class AioBlockReaderTest {
     private static final int SLOT_COUNT = 8;
 
     private final byte[] content = new byte[2 * BlockReader.MAX_READ_BYTES + 77];
+    private final ReadDepthLimit depthLimit = new ReadDepthLimit(256);
     private Path path;
     private BlockFile file;
     private EventDescriptor completions;
@@ -47,7 +48,7 @@ final class AioBlockReaderTest {
         }
         file = BlockFile.open(path);
         completions = new EventDescriptor();
-        reader = new AioBlockReader(SLOT_COUNT, completions.getNumber(), () -> nowNanos);
+        reader = new AioBlockReader(SLOT_COUNT, completions.getNumber(), depthLimit, () -> nowNanos);
         assumeTrue(file.isDirect(), "the file system has no direct reads");
     }
 
@@ -171,6 +172,26 @@ final class AioBlockReaderTest {
         assertThat(excess.getFailure()).hasMessageEndingWith("16384 reads are queued");
         reader.waitForReads();
         accepted.forEach(read -> assertContent(read, 0, 10));
+    }
+
+    @Test
+    void queuesReadsBeyondTheDepthLimitAndReturnsItsShareAfterFailures() throws Exception {
+        int otherDepth = depthLimit.acquireReads(0, 1000);
+        RecordedRead invalid = startRead(reader, -1, 10);
+        List<RecordedRead> reads = startReads(SLOT_COUNT);
+        reader.submitReads();
+        Polling.waitUntil("the first reads complete", () -> {
+            reader.completeReads();
+            return reads.subList(0, ReadDepthLimit.MIN_READER_DEPTH).stream()
+                    .allMatch(read -> read.getCompletion().isDone());
+        });
+        assertThat(reads).filteredOn(read -> read.getCompletion().isDone()).hasSize(ReadDepthLimit.MIN_READER_DEPTH);
+
+        reader.waitForReads();
+        reads.forEach(read -> assertContent(read, 0, 10));
+        assertThat(invalid.getFailure()).hasMessageContaining("expected offset >= 0");
+        depthLimit.releaseReads(otherDepth, 0);
+        assertThat(depthLimit.acquireReads(0, 1000)).isEqualTo(otherDepth);
     }
 
     @Test

@@ -57,8 +57,10 @@ import io.quorate.node.storage.StorageOwner;
 import io.quorate.node.version.GroupUpgrader;
 import io.quorate.node.warmup.WarmUpTask;
 import io.quorate.platform.BackgroundScheduler;
+import io.quorate.platform.BlockDevices;
 import io.quorate.platform.IdleProcess;
 import io.quorate.platform.IoScheduler;
+import io.quorate.platform.ReadDepthLimit;
 import io.quorate.replication.MalformedDataException;
 import io.quorate.replication.OperationResult;
 import io.quorate.sql.api.DdlService;
@@ -141,6 +143,8 @@ public final class Node implements AutoCloseable {
                 directory.getLogDirectory(),
                 storage.getLogFiles().getSettings(),
                 options.logRetention());
+        BlockDevices.findQueueCapacity(directory.getTablesDirectory())
+                .ifPresent(ReadDepthLimit.PROCESS::setQueueCapacity);
         events = resources.register(new EventHistory(directory.getEventFile()));
         // Opened last, because its libraries are still being loaded in the background.
         tls = resources.register(TlsContexts.open(options.credentials(), config));

@@ -2,7 +2,6 @@ package io.quorate.node.disk;
 
 import static java.util.Objects.requireNonNull;
 
-import io.quorate.platform.FileDeleter;
 import io.quorate.base.PeriodicTask;
 import io.quorate.cluster.admin.NodeStatus;
 import io.quorate.migration.DiskSpace;
@@ -10,6 +9,7 @@ import io.quorate.node.binlog.BinlogService;
 import io.quorate.node.replica.ReplicationDriver;
 import io.quorate.node.snapshot.SnapshotInstaller;
 import io.quorate.node.snapshot.SnapshotServer;
+import io.quorate.platform.FileDeleter;
 import io.quorate.replication.Member;
 import io.quorate.replication.NodeId;
 import io.quorate.replication.ReplicationStatus;

@@ -1,12 +1,11 @@
 package io.quorate.migration.sort;
 
-import io.quorate.platform.FileDeleter;
 import io.quorate.base.ByteReader;
 import io.quorate.base.ByteWriter;
 import io.quorate.migration.pacing.Throttle;
+import io.quorate.platform.FileDeleter;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 
