@@ -76,8 +76,22 @@ class IoSchedulerTest {
         syncMillis = _ -> 20;
         assertThat(simulateSeconds(2, true)).isLessThan(64);
 
-        simulateSeconds(30, true);
+        // The rate stays at the floor for 18 s while the baseline rises, and then doubles each second.
+        simulateSeconds(24, true);
         assertThat(simulateSeconds(1, true)).isGreaterThan(1000);
+    }
+
+    @Test
+    void lowersTheFloorOnlyWhileFsyncsAreOverloaded() {
+        simulateSeconds(5, false);
+        syncMillis = _ -> 40;
+        simulateSeconds(3, true);
+        assertThat(simulateSeconds(3, true)).isBetween(7.0, 9.0);
+
+        // Any rate above the usual floor still delays fsyncs.
+        syncMillis = rate -> rate > 33 ? 5 : 0.5;
+        simulateSeconds(3, true);
+        assertThat(simulateSeconds(3, true)).isBetween(32.0, 48.0);
     }
 
     @Test

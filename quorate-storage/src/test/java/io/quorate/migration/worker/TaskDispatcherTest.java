@@ -65,7 +65,12 @@ class TaskDispatcherTest {
 
         // The node also makes up for the 0.75 s by which it has waited longer for the tasks in the worker.
         assertThat(measureProcessors(ofSeconds(5))).isBetween(FLOOR_PROCESSOR_COUNT, 1.2 * FLOOR_PROCESSOR_COUNT);
-        assertThat(measureProcessors(ofMinutes(1))).isGreaterThan(0.9 * FLOOR_PROCESSOR_COUNT);
+        // A finished task is recorded only after all earlier ones, so this also fails if the oldest stays in the
+        // worker.
+        long previousCount = simulation.recordedTaskCount;
+        simulation.runFor(ofMinutes(1));
+        assertThat((simulation.recordedTaskCount - previousCount) * TASK_NANOS / 60e9)
+                .isGreaterThan(0.9 * FLOOR_PROCESSOR_COUNT);
         assertThat(simulation.failureCount > 0).isEqualTo(condition.activity() != Activity.RUNNABLE);
     }
 
