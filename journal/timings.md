@@ -36,8 +36,23 @@ The same command after the write traces, the floors of background threads and th
 | e264f3f8 | 252,089 | 6.2 → 19.8 | 7.0 | 116 | Ratio 3.2; cut-over gap 40 ms | 1,564 | 2.6 |
 | ab15022a | 254,792 | 27.0 → 16.7 | 6.9 | 146 | Write window 37 ms | 1,573 | 3.2 |
 
-All six were correct, and none valid. The host was overloaded in the first three. **Both quiet runs of ab15022a broke the write window, and no quiet run of an earlier commit did.**
-That may be a cost of the floors (d7abb486, ada55154); it has not been bisected. The failed writes of one run have no established cause.
+All six were correct, and none valid. The host was overloaded in the first three. Both quiet runs of ab15022a broke the write window, and no quiet run of an earlier commit did,
+which suggested a cost of the floors (d7abb486, ada55154). **The next series refutes that.** The failed writes of one run have no established cause.
+
+The same with `--no-verify --no-control`, before (836639a9) and with the floors (ada55154):
+
+| Commit | Time to a majority, s | Worst write window, ms | Ratio | Write p99.9, ms | Cut-over gap, ms | Withheld, s |
+|---|---|---|---|---|---|---|
+| 836639a9 | 14.4 | 90.1 | 8.2 | 101 | 13.6 | 79.9 |
+| ada55154 | 12.5 | 39.0 | 2.6 | 77 | 15.5 | 22.2 |
+| 836639a9 | 15.7 | 46.5 | 2.9 | 39 | 23.0 | 11.5 |
+| ada55154 | 12.7 | 22.3 | 3.3 | 32 | 10.9 | 9.9 |
+| 836639a9 | 13.4 | 27.9 | 3.9 | 48 | 30.2 | 10.8 |
+| ada55154 | 13.2 | 33.6 | 2.9 | 27 | 17.2 | 1.0 |
+| 836639a9 | 12.7 | 20.3 | 2.8 | 30 | 20.6 | 3.7 |
+| ada55154 | 12.3 | 25.7 | 3.7 | 43 | 12.8 | 2.5 |
+
+Each commit broke the window in three runs of four, and the floors finished sooner in every pair. The third run also had an apply lag p99 of 2.0 s.
 
 ## Ten million rows, on the disk and in memory
 
