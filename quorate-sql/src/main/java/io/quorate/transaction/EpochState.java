@@ -13,22 +13,19 @@ record EpochState(
         long startNanos,
         LockTable locks,
         List<RangeLockTable> rangeLockPartitions,
-        UniqueKeyFilters filters,
         ConcurrentMap<Long, AutoIncrementCounter> counters,
         RowIdGenerator rowIds,
         LongPredicate mayBeMigrating) {
     private static final int RANGE_LOCK_PARTITION_COUNT = 256;
 
-    static EpochState create(long epoch, Store store, LongPredicate mayBeMigrating) {
-        LockTable locks = new LockTable();
+    static EpochState create(long epoch, LongPredicate mayBeMigrating) {
         return new EpochState(
                 epoch,
                 System.nanoTime(),
-                locks,
+                new LockTable(),
                 Stream.generate(RangeLockTable::new)
                         .limit(RANGE_LOCK_PARTITION_COUNT)
                         .toList(),
-                new UniqueKeyFilters(store, locks),
                 new ConcurrentHashMap<>(),
                 new RowIdGenerator(),
                 mayBeMigrating);

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -103,15 +102,6 @@ final class LockTable {
     @Nullable
     KeyLock findLock(KeyLock.Key key) {
         return locks.get(key);
-    }
-
-    /** Visits at least the keys of a keyspace that are locked or pending during the whole call. */
-    void forEachKey(long keyspaceId, Consumer<byte[]> visitor) {
-        for (KeyLock.Key key : locks.keySet()) {
-            if (key.keyspaceId() == keyspaceId) {
-                visitor.accept(key.bytes());
-            }
-        }
     }
 
     void releaseLock(KeyLock lock, Transaction transaction, @Nullable PendingCommit commit) {

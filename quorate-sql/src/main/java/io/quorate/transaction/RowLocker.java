@@ -34,7 +34,6 @@ public final class RowLocker {
     final LockTable keyLocks;
     final ExecutionControl control;
     private final TableWrites writes;
-    private final EpochState epochState;
     private final Duration timeout;
 
     RowLocker(
@@ -45,7 +44,6 @@ public final class RowLocker {
             Duration timeout) {
         this.transaction = transaction;
         this.writes = writes;
-        this.epochState = epochState;
         this.control = control;
         this.timeout = timeout;
         table = writes.getTable();
@@ -209,10 +207,6 @@ public final class RowLocker {
         return writes.openLatestView();
     }
 
-    UniqueKeyFilter getFilter(int indexNumber) {
-        return epochState.filters().getFilter(table, indexNumber);
-    }
-
     private @Nullable LockedRow readRow(KeyLock lock) {
         byte[] image = lock.getValue();
         return image.length == 0
@@ -274,8 +268,14 @@ public final class RowLocker {
         }
     }
 
+    /** A key that is submitted but not applied is still in the lock table, so the store's filter need not have it. */
     private boolean isProvenAbsent(int indexNumber, KeyLock.Key key) {
-        return indexNumber != TableLayout.PRIMARY && !getFilter(indexNumber).mayContain(key.bytes());
+        if (indexNumber == TableLayout.PRIMARY) {
+            return false;
+        }
+        try (ReadView view = openLatestView()) {
+            return !view.mayContainUniqueKey(key.keyspaceId(), key.bytes());
+        }
     }
 
     /** The view must be newer than the lock, or it could miss a commit whose pending image has been removed. */
@@ -284,7 +284,7 @@ public final class RowLocker {
             if (indexNumber == TableLayout.PRIMARY) {
                 return requireNonNullElse(view.get(key.keyspaceId(), key.bytes()), KeyLock.ABSENT);
             }
-            if (isProvenAbsent(indexNumber, key)) {
+            if (!view.mayContainUniqueKey(key.keyspaceId(), key.bytes())) {
                 return KeyLock.ABSENT;
             }
             try (Cursor cursor =

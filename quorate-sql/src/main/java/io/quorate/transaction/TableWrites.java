@@ -163,9 +163,6 @@ public final class TableWrites {
                 if (lock != null && !lock.equals(removed[number]) && lock.getValue().length > 0) {
                     return number;
                 }
-                if (lock != null && number != TableLayout.PRIMARY) {
-                    getLocker().getFilter(number).addKey(lock.key.bytes());
-                }
             }
         }
         return -1;

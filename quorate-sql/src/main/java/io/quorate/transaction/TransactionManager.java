@@ -35,7 +35,7 @@ public final class TransactionManager {
         this.store = store;
         this.commitService = commitService;
         memory = new TransactionMemory(memoryPool);
-        state = EpochState.create(CommitService.NO_EPOCH, store, mayBeMigrating);
+        state = EpochState.create(CommitService.NO_EPOCH, mayBeMigrating);
     }
 
     /** Returns a future that completes once new read views show every write that this node has acknowledged. */
@@ -100,7 +100,6 @@ public final class TransactionManager {
 
     /** Ends the lock waits and reply delays of the previous epoch. Its other transactions fail at their next statement. */
     public void handleStepDown() {
-        state.filters().close();
         waits.wakeAllWaiters();
         replyTimers.forEach(timer -> timer.complete(true));
     }
@@ -134,7 +133,7 @@ public final class TransactionManager {
             synchronized (this) {
                 if (state.epoch() < epoch) {
                     handleStepDown();
-                    state = EpochState.create(epoch, store, mayBeMigrating);
+                    state = EpochState.create(epoch, mayBeMigrating);
                 }
             }
         }

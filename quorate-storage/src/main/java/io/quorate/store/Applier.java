@@ -242,7 +242,7 @@ public final class Applier {
 
     private ApplyResult applyWrite(long index, ByteReader body) {
         SessionResult sessionResult = SessionResult.readOptional(body);
-        getTables().writeRows(body, batch, this::spillLargeBatch);
+        getTables().writeRows(body, batch, store.getKeyFilters(), this::spillLargeBatch);
         return recordSuccess(index, sessionResult);
     }
 

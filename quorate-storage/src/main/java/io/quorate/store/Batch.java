@@ -35,6 +35,10 @@ public final class Batch {
             int valueOffset,
             int valueLength) {
         keyspace.getWriteTracker().recordPut(key, keyOffset, keyLength, value, valueOffset, valueLength);
+        UniqueKeyFilter keyFilter = keyspace.getKeyFilter();
+        if (keyFilter != null) {
+            keyFilter.addKey(key, keyOffset, keyLength, this);
+        }
         delayNanos += keyspace.getThrottle().recordWrite(keyLength + valueLength);
         records.startPut(keyspace.getColumnFamilyId(), keyspace.getPrefix(), key, keyOffset, keyLength)
                 .writeSizedBytes(value, valueOffset, valueLength);

@@ -37,6 +37,7 @@ public final class Keyspace extends ReferenceCounted {
     private final IngestionTracker ingestions;
     private volatile @Nullable Executor fileDeleter;
     private volatile WriteTracker writeTracker = WriteTracker.NONE;
+    private volatile @Nullable UniqueKeyFilter keyFilter;
     private final RowChangeCounter rowChanges;
 
     /** The row cache has seen every write after this sequence number. */
@@ -196,6 +197,24 @@ public final class Keyspace extends ReferenceCounted {
         return writeTracker;
     }
 
+    @Nullable
+    UniqueKeyFilter getKeyFilter() {
+        return keyFilter;
+    }
+
+    /** From then on the keyspace may change only through a {@link Batch}, not by ingestion. */
+    void setKeyFilter(UniqueKeyFilter filter) {
+        keyFilter = filter;
+    }
+
+    void discardKeyFilter() {
+        UniqueKeyFilter filter = keyFilter;
+        if (filter != null) {
+            keyFilter = null;
+            filter.releaseMemory();
+        }
+    }
+
     WriteThrottle getThrottle() {
         return throttle;
     }
@@ -269,6 +288,7 @@ public final class Keyspace extends ReferenceCounted {
 
     @Override
     void dispose() {
+        discardKeyFilter();
         Executor deleter = fileDeleter;
         if (!isShared()) {
             handle.close();

@@ -87,6 +87,16 @@ public final class ReadView implements AutoCloseable {
         return version.keyspaces.getKeyspace(keyspaceId);
     }
 
+    boolean hasKeyspace(long keyspaceId, Keyspace keyspace) {
+        return version.keyspaces.contains(keyspaceId) && getKeyspace(keyspaceId).equals(keyspace);
+    }
+
+    /** Returns false only if no current entry of the unique index starts with {@code key}, which has all its columns. */
+    public boolean mayContainUniqueKey(long keyspaceId, byte[] key) {
+        UniqueKeyFilter filter = getKeyspace(keyspaceId).getKeyFilter();
+        return filter == null || filter.mayContain(key);
+    }
+
     public byte @Nullable [] get(long keyspaceId, byte[] key) {
         return get(getKeyspace(keyspaceId), key);
     }

@@ -37,6 +37,7 @@ public final class Store implements AutoCloseable {
     private final TreeRefresher treeRefresher = new TreeRefresher(this::retainVersion, maintenance);
     private final TableFileStall tableFileStall = new TableFileStall();
     private final ImportTargets importTargets = new ImportTargets();
+    private final UniqueKeyFilters keyFilters = new UniqueKeyFilters(this);
     private final Applier applier;
     private final AtomicBoolean closed = new AtomicBoolean();
     private volatile Generation generation;
@@ -119,8 +120,12 @@ public final class Store implements AutoCloseable {
     }
 
     /** See {@link StoreOptions#keyFilterBytes}. */
-    public long getKeyFilterBytes() {
+    long getKeyFilterBytes() {
         return options.keyFilterBytes();
+    }
+
+    UniqueKeyFilters getKeyFilters() {
+        return keyFilters;
     }
 
     /** Returns the catalog at {@link #getServedIndex}. */
@@ -554,6 +559,7 @@ public final class Store implements AutoCloseable {
     public void close() {
         if (closed.compareAndSet(false, true)) {
             tableFileStall.close();
+            keyFilters.close();
             treeRefresher.close();
             maintenance.close();
             servedVersion.release();

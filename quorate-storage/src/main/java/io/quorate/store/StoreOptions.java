@@ -10,7 +10,7 @@ package io.quorate.store;
  * @param memtableBytes the size at which one keyspace's memtable starts a flush
  * @param fileBytes the size of the table files that compactions write
  * @param baseLevelBytes the largest target size of the level below level 0
- * @param keyFilterBytes the memory outside the heap for the primary's filters of unique keys, or 0
+ * @param keyFilterBytes the memory outside the heap for the filters of unique keys, or 0
  * @param lookupCacheBytes the cache for the index, filter and data blocks of {@link Lookup}s. It is filled only while they
  *     bypass the page cache, whose share of the memory it then takes.
  */

@@ -140,7 +140,7 @@ final class Tables {
     }
 
     /** Applies all row changes of a write entry, or throws {@code SqlException} and applies none. Calls {@code afterChange} after each. */
-    void writeRows(ByteReader body, Batch batch, Runnable afterChange) {
+    void writeRows(ByteReader body, Batch batch, UniqueKeyFilters keyFilters, Runnable afterChange) {
         List<TableHeader> headers = body.readList(() -> TableHeader.read(body));
         headers.forEach(this::checkLayoutVersion);
         headers.forEach(header -> counters.raiseCounter(header.tableId(), header.nextAutoIncrement()));
@@ -150,7 +150,8 @@ final class Tables {
             if (stagedWrites != null && stagedWrites.getTableId() == tableId) {
                 stagedWrites.writeChange(change, batch);
             } else {
-                writers.computeIfAbsent(tableId, this::createWriter).writeChange(change, hooks.get(tableId), batch);
+                writers.computeIfAbsent(tableId, id -> createWriter(id, keyFilters))
+                        .writeChange(change, hooks.get(tableId), batch);
             }
             afterChange.run();
         }
@@ -166,9 +167,11 @@ final class Tables {
         }
     }
 
-    private TableWriter createWriter(long tableId) {
+    private TableWriter createWriter(long tableId, UniqueKeyFilters keyFilters) {
         TableDefinition table = requireNonNull(catalog.findTable(tableId));
-        return new TableWriter(table, database.getKeyspaces().openKeyspaces(KeyspaceSet.listNames(List.of(table))));
+        List<Keyspace> keyspaces = database.getKeyspaces().openKeyspaces(KeyspaceSet.listNames(List.of(table)));
+        keyFilters.attachFilters(table, keyspaces);
+        return new TableWriter(table, keyspaces);
     }
 
     long allocateId(Batch batch) {

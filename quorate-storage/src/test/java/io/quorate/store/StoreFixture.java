@@ -43,11 +43,15 @@ public final class StoreFixture implements AutoCloseable {
     private Store store;
 
     public StoreFixture(Path directory) {
+        this(directory, ITEMS);
+    }
+
+    StoreFixture(Path directory, TableDefinition items) {
         this.directory = directory;
         store = Store.open(directory, StoreOptions.SMALL);
         changeCatalog(
                 new CatalogChange.CreateDatabase(new DatabaseDefinition("shop", Collation.UTF8MB4_BIN)),
-                new CatalogChange.CreateTable(ITEMS, 0));
+                new CatalogChange.CreateTable(items, 0));
     }
 
     public Store getStore() {

@@ -1,4 +1,4 @@
-package io.quorate.transaction;
+package io.quorate.store;
 
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 

@@ -1,9 +1,8 @@
-package io.quorate.transaction;
+package io.quorate.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.cluster.NodeMemory;
-import io.quorate.store.StoreOptions;
 import java.nio.ByteBuffer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
