@@ -93,9 +93,9 @@ class MysqldumpIT {
                 .hasSameBinaryContentAs(dumpDatabase(mysqlOptions, "shop", "--compact"));
     }
 
-    /** With GTIDs, mysqldump takes the global read lock, which a replica refuses. Only accounts that may read the binary log see them. */
+    /** With GTIDs, mysqldump takes the global read lock. Only accounts that may read the binary log see them. */
     @Test
-    void dumpsAReplicaWithoutGtids() throws Exception {
+    void dumpsAReplicaAsReaderAndAsAdmin() throws Exception {
         ClientTarget.resetDatabase(CLUSTER);
         String password = CLUSTER.runJsonCommand("user", "add", "reporting")
                 .get("password")
@@ -113,9 +113,11 @@ class MysqldumpIT {
                 "the replica has the account",
                 () -> program.runProgram(null, asReader).exitCode() == 0);
 
-        assertThat(program.runProgram(null, options, port, "--single-transaction", "shop")
-                        .output())
-                .contains("1235", "--set-gtid-purged=OFF");
+        int readPort = CLUSTER.getConfig().getRouter(null).readAddress().port();
+        for (String portOption : new String[] {port, "--port=" + readPort}) {
+            assertThat(program.runSuccessfully(null, options, portOption, "--single-transaction", "shop"))
+                    .contains("GTID_PURGED", "Dump completed");
+        }
         program.runSuccessfully(null, options, port, "--single-transaction", "--set-gtid-purged=OFF", "shop");
     }
 

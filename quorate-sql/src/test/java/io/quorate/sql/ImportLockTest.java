@@ -147,6 +147,34 @@ class ImportLockTest extends EngineTestBase {
         assertThat(first.execute(COUNT_ROWS)).isEqualTo("4");
     }
 
+    @Test
+    void reportsPositionOfImportSnapshotThatOpensAfterLock() {
+        engine.enableBinaryLog();
+        long partialIndex = engine.getStore().getAppliedIndex();
+        var imports = engine.getStore().getImportTargets();
+        imports.setPartialTransactionTest((_, view) -> view.getAppliedIndex() == partialIndex);
+        imports.recordPartialTransactions(partialIndex, true);
+        first.executeAll(GLOBAL_LOCK, "START TRANSACTION WITH CONSISTENT SNAPSHOT");
+        assertThat(first.execute("SHOW BINARY LOG STATUS")).isEqualTo("error 1236");
+
+        importRow(3);
+        assertThat(IndexedBinaryLog.readIndex(first)).isEqualTo(partialIndex + 1);
+        importRow(4);
+        first.executeAll("UNLOCK TABLES");
+        assertThat(first.execute(COUNT_ROWS)).isEqualTo("3");
+        assertThat(IndexedBinaryLog.readIndex(first)).isEqualTo(partialIndex + 1);
+    }
+
+    @Test
+    void refusesPositionOfImportSnapshotsThatDiffer() {
+        engine.enableBinaryLog();
+        first.executeAll(GLOBAL_LOCK);
+        importRow(3);
+        engine.getStore().getImportTargets().replaceTargets(Map.of("test", "import1", "other", "import2"));
+
+        assertThat(first.execute("SHOW BINARY LOG STATUS")).isEqualTo("error 1236");
+    }
+
     private void setImporting(boolean importing) {
         engine.getStore().getImportTargets().replaceTargets(importing ? Map.of("test", "import1") : Map.of());
     }

@@ -109,4 +109,43 @@ class TableLockTest extends EngineTestBase {
                 .map(sql -> onReplica.execute(sql))
                 .containsOnly("error 1235");
     }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"DO 1", "BEGIN", "START TRANSACTION WITH CONSISTENT SNAPSHOT"})
+    void keepsSnapshotAndPositionOfLocalGlobalLockOnReplica(String statement) {
+        long index = engine.getStore().getAppliedIndex();
+        TestSession dump = lockReplicaAndDeleteRows();
+        dump.executeAll(statement);
+
+        assertThat(IndexedBinaryLog.readIndex(dump)).isEqualTo(index);
+        assertThat(dump.execute("SELECT COUNT(*) FROM t")).isEqualTo("2");
+        dump.executeAll("UNLOCK TABLES");
+        assertThat(dump.execute("SELECT COUNT(*) FROM t")).isEqualTo(statement.equals("DO 1") ? "0" : "2");
+        dump.executeAll("COMMIT");
+        assertThat(dump.execute("SELECT COUNT(*) FROM t")).isEqualTo("0");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            INSERT INTO t () VALUES (); error 1223
+            DROP TABLE t; error 1223
+            LOCK TABLES t READ LOCAL; error 1192
+            FLUSH TABLES WITH READ LOCK; error 1192
+            """)
+    void refusesWritesAndOtherLocksUnderLocalGlobalLockAfterPromotion(String statement, String expected) {
+        TestSession dump = lockReplicaAndDeleteRows();
+
+        assertThat(dump.execute(statement)).isEqualTo(expected);
+        assertThat(dump.execute("SELECT COUNT(*) FROM t")).isEqualTo("2");
+    }
+
+    private TestSession lockReplicaAndDeleteRows() {
+        engine.enableBinaryLog();
+        engine.stepDown();
+        TestSession dump = engine.openSession();
+        dump.executeAll("FLUSH LOCAL TABLES WITH READ LOCK");
+        log.startNextEpoch();
+        second.executeAll("DELETE FROM t");
+        return dump;
+    }
 }

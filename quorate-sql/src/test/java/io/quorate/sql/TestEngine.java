@@ -21,12 +21,14 @@ import io.quorate.transaction.TableHold;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A SQL engine on a real store and a {@link TestLog}, with a database named {@code test} and without migrations. */
 public final class TestEngine implements DdlService, AutoCloseable {
@@ -35,6 +37,7 @@ public final class TestEngine implements DdlService, AutoCloseable {
     private final Store store;
     private final TestLog log;
     private final SqlEngine engine;
+    private volatile @Nullable IndexedBinaryLog binaryLog;
     private final SuspendingReader reader = new SuspendingReader();
     private final List<ExecutorService> eventLoops =
             Stream.generate(reader::createEventLoop).limit(EVENT_LOOP_COUNT).toList();
@@ -44,9 +47,14 @@ public final class TestEngine implements DdlService, AutoCloseable {
     public TestEngine(Path directory) {
         store = Store.open(directory, StoreOptions.forMemory(2L << 30));
         log = new TestLog(store);
-        engine = new SqlEngine(store, reader, log, this);
+        engine = new SqlEngine(store, reader, log, this, () -> Optional.ofNullable(binaryLog));
         CatalogChange creation = new CatalogChange.CreateDatabase(new DatabaseDefinition("test", Collation.DEFAULT));
         changeCatalog(1, new CatalogEntry(List.of(creation), List.of(), null)).join();
+    }
+
+    /** Gives the engine a binary log in which the offset of a position is its log index. */
+    void enableBinaryLog() {
+        binaryLog = new IndexedBinaryLog();
     }
 
     public Store getStore() {

@@ -151,7 +151,10 @@ public final class StatementParser {
     }
 
     private Statement readFlush() {
-        cursor.acceptAny("LOCAL", "NO_WRITE_TO_BINLOG");
+        boolean isLocal = cursor.acceptKeywords("LOCAL");
+        if (!isLocal) {
+            cursor.acceptKeywords("NO_WRITE_TO_BINLOG");
+        }
         if (!cursor.acceptAny("TABLES", "TABLE")) {
             Token subject = cursor.peekToken(0);
             throw subject.type() == TokenType.WORD
@@ -161,7 +164,7 @@ public final class StatementParser {
         if (TokenCursor.isIdentifier(cursor.peekToken(0))) {
             throw SqlException.unsupported("FLUSH TABLES with table names");
         }
-        return new Statement.FlushTables(cursor.acceptKeywords("WITH", "READ", "LOCK"));
+        return new Statement.FlushTables(cursor.acceptKeywords("WITH", "READ", "LOCK"), isLocal);
     }
 
     private Statement readTablesStatement(Token first) {

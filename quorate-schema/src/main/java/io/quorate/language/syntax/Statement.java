@@ -85,7 +85,8 @@ public sealed interface Statement {
 
     record UnlockTables() implements Statement {}
 
-    record FlushTables(boolean readLock) implements Statement {}
+    /** {@code local} is true for FLUSH LOCAL, which mysqldump uses. */
+    record FlushTables(boolean readLock, boolean local) implements Statement {}
 
     record ShowWarnings(boolean errorsOnly) implements Statement {}
 

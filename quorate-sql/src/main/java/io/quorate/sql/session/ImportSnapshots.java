@@ -1,13 +1,17 @@
 package io.quorate.sql.session;
 
+import io.quorate.base.ErrorCode;
+import io.quorate.base.SqlException;
 import io.quorate.store.Store;
 import io.quorate.transaction.LockOwner;
 import io.quorate.transaction.LockRequester;
 import io.quorate.transaction.Transaction;
 import io.quorate.transaction.TransactionManager;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.stream.LongStream;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** An import does not wait for read locks, so their holder reads one snapshot of each imported database. */
@@ -49,10 +53,20 @@ final class ImportSnapshots {
         }
     }
 
-    /** Returns the log indexes of the open snapshots. */
-    LongStream listIndexes() {
-        return snapshotsByDatabase.values().stream()
-                .mapToLong(snapshot -> snapshot.openSnapshot().getAppliedIndex());
+    /** Opens the missing snapshots of {@code databases}. Returns the log index of all snapshots, or throws error 1236 if there is no such index. */
+    OptionalLong findCommonIndex(Stream<String> databases) {
+        boolean isComplete = databases.allMatch(this::tryOpenSnapshot);
+        long[] indexes = snapshotsByDatabase.values().stream()
+                .mapToLong(snapshot -> snapshot.openSnapshot().getAppliedIndex())
+                .distinct()
+                .toArray();
+        if (!isComplete || indexes.length > 1) {
+            throw new SqlException(
+                    ErrorCode.BINLOG_UNREADABLE,
+                    "The read lock has no position in the binary log, because an import is within a large transaction or"
+                            + " has written since the lock was taken; try again, or use mysqldump --set-gtid-purged=OFF");
+        }
+        return Arrays.stream(indexes).findFirst();
     }
 
     void closeSnapshots() {

@@ -4,7 +4,6 @@ import io.quorate.base.SqlException;
 import io.quorate.language.runtime.Role;
 import io.quorate.language.syntax.Statement;
 import io.quorate.language.syntax.TableSource;
-import io.quorate.schema.DatabaseDefinition;
 import io.quorate.sql.ddl.TableName;
 import io.quorate.sql.plan.PlanningContext;
 import java.util.List;
@@ -28,6 +27,7 @@ record LockStatementExecutor(StatementRunner runner, Execution execution) {
         commitTransaction();
         runner.confirmRead();
         SessionLocks held = session.transactions.locks;
+        held.checkNoGlobalSnapshot();
         session.transactions.unlockTables();
         PlanningContext planning = execution.createPlanningContext(session.services.store.getCatalog());
         List<TableLock> locks = Stream.concat(
@@ -35,7 +35,7 @@ record LockStatementExecutor(StatementRunner runner, Execution execution) {
                         statement.writeTables().stream().map(table -> TableLock.of(table, true, planning)))
                 .toList();
         if (onReplica) {
-            lockSnapshot(locks);
+            lockSnapshot(locks, locks.stream().map(TableLock::getDatabase));
             return;
         }
         if (!statement.writeTables().isEmpty() || session.options.role() != Role.REPLICATION) {
@@ -53,10 +53,9 @@ record LockStatementExecutor(StatementRunner runner, Execution execution) {
         databases.distinct().forEach(execution.session.transactions.importSnapshots::tryOpenSnapshot);
     }
 
-    private void lockSnapshot(List<TableLock> locks) {
+    private void lockSnapshot(List<TableLock> locks, Stream<String> databases) {
         SqlSession session = execution.session;
-        locks.stream()
-                .map(TableLock::getDatabase)
+        databases
                 .distinct()
                 .forEach(database -> ImportedRows.awaitWholeTransactions(
                         session.services.store, database, execution.createLockRequester()));
@@ -80,21 +79,26 @@ record LockStatementExecutor(StatementRunner runner, Execution execution) {
         execution.session.transactions.unlockAll();
     }
 
-    void flushTables(boolean readLock) {
+    void flushTables(Statement.FlushTables statement) {
         SqlSession session = execution.session;
+        boolean readLock = statement.readLock();
+        boolean onReplica = session.isReplicaSession();
         if (readLock) {
-            if (session.isReplicaSession()) {
+            if (onReplica && !statement.local()) {
                 throw createReplicaError("FLUSH TABLES WITH READ LOCK");
             }
             session.checkRole(Role.REPLICATION, "FLUSH TABLES WITH READ LOCK");
             execution.control.requireWorker();
         }
         commitTransaction();
-        if (readLock) {
+        if (readLock && onReplica) {
+            runner.confirmRead();
+            session.transactions.locks.checkNoTableLocks();
+            lockSnapshot(List.of(), session.transactions.listDatabaseNames());
+        } else if (readLock) {
             runner.confirmRead();
             session.transactions.locks.lockAllTables(session.requireWritableEpoch(), execution.createLockRequester());
-            openImportSnapshots(
-                    session.services.store.getCatalog().listDatabases().stream().map(DatabaseDefinition::name));
+            openImportSnapshots(session.transactions.listDatabaseNames());
         }
     }
 
@@ -106,6 +110,6 @@ record LockStatementExecutor(StatementRunner runner, Execution execution) {
     private static SqlException createReplicaError(String statement) {
         return SqlException.unsupported(
                 statement
-                        + " on a replica, which cannot hold writes; use the primary or START TRANSACTION WITH CONSISTENT SNAPSHOT (mysqldump --single-transaction --set-gtid-purged=OFF)");
+                        + " on a replica, which cannot hold writes; use the primary or START TRANSACTION WITH CONSISTENT SNAPSHOT (mysqldump --single-transaction)");
     }
 }

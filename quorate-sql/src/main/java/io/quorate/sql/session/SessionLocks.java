@@ -26,7 +26,7 @@ final class SessionLocks {
     private List<TableLock> tableLocks = List.of();
     private @Nullable TableHold globalHold;
 
-    /** What the session reads under LOCK TABLES ... READ LOCAL on a replica. */
+    /** What the session reads on a replica under LOCK TABLES ... READ LOCAL, or under FLUSH LOCAL without table locks. */
     private @Nullable Transaction snapshot;
 
     /** The epoch in which the holds were taken, or NO_EPOCH if there are none. */
@@ -42,7 +42,44 @@ final class SessionLocks {
     }
 
     boolean holdsLocks() {
-        return holdsTableLocks() || globalHold != null;
+        return holdsTableLocks() || globalHold != null || holdsGlobalSnapshot();
+    }
+
+    boolean holdsGlobalLock() {
+        return globalHold != null;
+    }
+
+    private boolean holdsGlobalSnapshot() {
+        return snapshot != null && !holdsTableLocks();
+    }
+
+    /** Ends FLUSH LOCAL TABLES WITH READ LOCK on a replica, and returns its open snapshot. Returns null without that lock. */
+    @Nullable
+    Transaction takeGlobalSnapshot() {
+        if (!holdsGlobalSnapshot()) {
+            return null;
+        }
+        Transaction taken = snapshot;
+        snapshot = null;
+        return taken;
+    }
+
+    void checkNoGlobalSnapshot() {
+        if (holdsGlobalSnapshot()) {
+            throw createLockedTablesError();
+        }
+    }
+
+    void checkNoTableLocks() {
+        if (holdsTableLocks() || snapshot != null) {
+            throw createLockedTablesError();
+        }
+    }
+
+    private static SqlException createLockedTablesError() {
+        return new SqlException(
+                ErrorCode.TABLES_ARE_LOCKED,
+                "Can't execute the given command because you have active locked tables or an active transaction");
     }
 
     /** Returns whether LOCK TABLES has locked the table {@code tableId}, and only for reading. */
@@ -81,7 +118,7 @@ final class SessionLocks {
     }
 
     void checkNoGlobalLock() {
-        if (globalHold != null) {
+        if (globalHold != null || holdsGlobalSnapshot()) {
             throw new SqlException(
                     ErrorCode.CONFLICTING_READ_LOCK,
                     "Can't execute the query because you have a conflicting read lock");
@@ -120,11 +157,7 @@ final class SessionLocks {
     }
 
     void lockAllTables(long writableEpoch, LockRequester requester) {
-        if (holdsTableLocks()) {
-            throw new SqlException(
-                    ErrorCode.TABLES_ARE_LOCKED,
-                    "Can't execute the given command because you have active locked tables or an active transaction");
-        }
+        checkNoTableLocks();
         if (globalHold == null) {
             globalHold = manager.getGate().lockTable(() -> WriteGate.ALL_TABLES, HoldKind.GLOBAL_READ_LOCK, requester);
             epoch = writableEpoch;

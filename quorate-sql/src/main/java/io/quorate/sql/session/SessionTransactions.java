@@ -10,7 +10,9 @@ import io.quorate.language.runtime.SessionOptions;
 import io.quorate.language.runtime.SqlLimits;
 import io.quorate.language.runtime.Suspension;
 import io.quorate.language.syntax.Statement;
+import io.quorate.schema.DatabaseDefinition;
 import io.quorate.schema.value.Text;
+import io.quorate.store.Store;
 import io.quorate.store.payload.SessionResult;
 import io.quorate.transaction.LockOwner;
 import io.quorate.transaction.LockRequester;
@@ -24,7 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The transaction boundaries and savepoints of one session. */
@@ -46,6 +48,7 @@ final class SessionTransactions {
     ShownTables shownTables;
 
     private final TransactionManager manager;
+    private final Store store;
     private final TransactionDrain drain;
     private final SessionState state;
     private final BooleanSupplier isReplicaSession;
@@ -75,6 +78,7 @@ final class SessionTransactions {
         this.isReplicaSession = isReplicaSession;
         lockOwner = new LockOwner(options.connectionId());
         workers = services.workers;
+        store = services.store;
         manager = services.getTransactions();
         locks = new SessionLocks(manager, services.store);
         importSnapshots = new ImportSnapshots(manager, services.store, lockOwner);
@@ -166,20 +170,39 @@ final class SessionTransactions {
         return hasUsedTable;
     }
 
-    void openConsistentSnapshot(Transaction begun) {
-        begun.openSnapshot();
-        consistentTransaction = begun;
+    /** Runs BEGIN. The transaction continues the snapshot of a replica's global read lock, whose position the client may have. */
+    void beginExplicitTransaction(Statement.Begin begin) {
+        Transaction lockSnapshot = locks.takeGlobalSnapshot();
+        if (lockSnapshot != null) {
+            transaction = lockSnapshot;
+            consistentTransaction = lockSnapshot;
+            multiStatement = true;
+            hasUsedTable = false;
+            return;
+        }
+        unlockTables();
+        Transaction begun = beginTransaction(true, begin.readOnly());
+        if (begin.consistentSnapshot()) {
+            begun.openSnapshot();
+            consistentTransaction = begun;
+        }
     }
 
-    /** The snapshot of an imported database can be older. The global read lock has then stopped all other changes since. */
+    Stream<String> listDatabaseNames() {
+        return store.getCatalog().listDatabases().stream().map(DatabaseDefinition::name);
+    }
+
+    /**
+     * Returns the log index of what the session reads, if that is one snapshot. The global read lock stops all changes but
+     * those of imports, so the snapshots of the imported databases then decide it.
+     */
     OptionalLong findConsistentSnapshotIndex() {
+        OptionalLong importIndex =
+                importSnapshots.findCommonIndex(locks.holdsGlobalLock() ? listDatabaseNames() : Stream.empty());
         Transaction consistent = consistentTransaction != null ? consistentTransaction : locks.getSnapshot();
-        return LongStream.concat(
-                        importSnapshots.listIndexes(),
-                        consistent != null && consistent.hasSnapshot()
-                                ? LongStream.of(consistent.openSnapshot().getAppliedIndex())
-                                : LongStream.empty())
-                .min();
+        return importIndex.isEmpty() && consistent != null && consistent.hasSnapshot()
+                ? OptionalLong.of(consistent.openSnapshot().getAppliedIndex())
+                : importIndex;
     }
 
     /** Takes the snapshot of an open transaction after a confirmed read of the data dictionary. */

@@ -16,7 +16,6 @@ import io.quorate.schema.value.Text;
 import io.quorate.sql.api.RowSet;
 import io.quorate.sql.api.UpdateResult;
 import io.quorate.sql.plan.Explanation;
-import io.quorate.transaction.Transaction;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -69,8 +68,8 @@ final class StatementExecutor {
             case Statement.LockTables lock ->
                 runCommand(() -> createLockExecutor().lockTables(lock));
             case Statement.UnlockTables _ -> runCommand(createLockExecutor()::unlockTables);
-            case Statement.FlushTables(boolean readLock) ->
-                runCommand(() -> createLockExecutor().flushTables(readLock));
+            case Statement.FlushTables flush ->
+                runCommand(() -> createLockExecutor().flushTables(flush));
             case Statement.Ddl(String text) -> new Outcome(executeDdl(markDefaults(text)), null, Futures.COMPLETED);
             case Statement.ShowWarnings(boolean errorsOnly) ->
                 runner.results.writeRowSet(session.diagnostics.toRowSet(errorsOnly));
@@ -145,11 +144,7 @@ final class StatementExecutor {
             // A statement that a switchover has paused must be repeated on the new primary.
             session.requireWritableEpoch();
         }
-        transactions.unlockTables();
-        Transaction transaction = transactions.beginTransaction(true, begin.readOnly());
-        if (begin.consistentSnapshot()) {
-            transactions.openConsistentSnapshot(transaction);
-        }
+        transactions.beginExplicitTransaction(begin);
     }
 
     /** Evaluates and checks all values before it changes any variable, as MySQL does. */
