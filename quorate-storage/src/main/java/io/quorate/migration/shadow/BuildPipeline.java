@@ -44,7 +44,9 @@ final class BuildPipeline {
      */
     void run(List<TaskResult> unmergedResults, CompletableFuture<Boolean> stateFlush) throws IOException {
         boolean usesWorker = !environment.throttle().isUrgent()
-                && environment.taskRunner().canUseWorker(context.keyspaces().source().estimateBytes());
+                && environment
+                        .taskRunner()
+                        .canUseWorker(context.keyspaces().source().estimateBytes());
         if (usesWorker || environment.throttle().getMaxRowsPerSecond() > 0) {
             context.workers().awaitAll(List.of(stateFlush));
         }

@@ -114,6 +114,7 @@ final class TaskDispatcher {
     /** The processor time that the build lacks; negative if it is ahead of its floor. */
     private double deficitNanos;
 
+    private long lastBusyNanos;
     private long lastRunNanos;
     private long lastUseNanos;
     private long blockedNanos;
@@ -124,6 +125,7 @@ final class TaskDispatcher {
         this.maxWorkerTaskCount = maxWorkerTaskCount;
         this.floorProcessorCount = floorProcessorCount;
         tickNanos = nowNanos;
+        lastBusyNanos = nowNanos;
         restartNanos = nowNanos;
     }
 
@@ -135,6 +137,10 @@ final class TaskDispatcher {
     List<Effect> handleInput(Input input, long timeNanos) {
         if (!pendingTasks.isEmpty() || !takenOverTasks.isEmpty()) {
             busyNanos += timeNanos - nowNanos;
+            lastBusyNanos = timeNanos;
+        } else if (timeNanos - lastBusyNanos >= NEW_TASK_LAG_NANOS) {
+            // A build without tasks lacks no processor time. Short tasks in the node could never repay its deficit.
+            deficitNanos = Math.min(0, deficitNanos);
         }
         nowNanos = timeNanos;
         switch (input) {

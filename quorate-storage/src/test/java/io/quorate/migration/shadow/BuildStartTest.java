@@ -60,7 +60,8 @@ class BuildStartTest {
             node.setTaskRunner(runner);
 
             try (ReadView view = node.getStore().openReadView()) {
-                RocksDB rocksDb = view.getKeyspace(node.getSource().primaryKey().keyspaceId()).getRocksDb();
+                RocksDB rocksDb = view.getKeyspace(node.getSource().primaryKey().keyspaceId())
+                        .getRocksDb();
                 rocksDb.pauseBackgroundWork();
                 try {
                     node.openBuilder(scenario.plan, BuildLimits.createDefault(2), new Throttle(new Pacer(2)), () -> {});

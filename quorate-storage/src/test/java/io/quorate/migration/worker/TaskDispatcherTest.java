@@ -91,6 +91,21 @@ class TaskDispatcherTest {
     }
 
     @Test
+    void returnsTheTasksOfARateLimitedBuildToAWorkerThatStartedLate() {
+        TaskDispatcher dispatcher = new TaskDispatcher(4, 1, 0);
+        dispatcher.handleInput(new TaskDispatcher.TaskAdded(1), 0);
+        long nowNanos = ofSeconds(4).toNanos();
+        assertThat(dispatcher.handleInput(new TaskDispatcher.Tick(0, Activity.RUNNABLE), nowNanos))
+                .containsExactly(new TaskDispatcher.RunInNode(1));
+        dispatcher.handleInput(new TaskDispatcher.TaskClosed(1, ofMillis(5).toNanos()), nowNanos);
+        dispatcher.handleInput(new TaskDispatcher.WorkerReady(), nowNanos);
+
+        assertThat(dispatcher.handleInput(
+                        new TaskDispatcher.TaskAdded(2), ofSeconds(6).toNanos()))
+                .containsExactly(new TaskDispatcher.SendTask(2));
+    }
+
+    @Test
     void delaysEachRestartLongerAndBuildsInTheNodeMeanwhile() {
         simulation.failsToStart = true;
 
