@@ -84,6 +84,11 @@ public final class MemoryGovernor implements AutoCloseable {
             return;
         }
         usage = measureUsage();
+        BuildWorker current = worker;
+        if (current != null && policy.lacksMemoryForWorker(usage)) {
+            current.killProcess("the node lacks memory for it: resident_mib=%d, budget_mib=%d"
+                    .formatted(usage.residentBytes() >> 20, memory.budgetBytes() >> 20));
+        }
         long previousLimitBytes = limitBytes;
         limitBytes = policy.updateLimit(usage);
         // An installed snapshot has a new cache, so an unchanged limit is set too.

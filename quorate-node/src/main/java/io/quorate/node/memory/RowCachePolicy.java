@@ -13,6 +13,9 @@ final class RowCachePolicy {
     /** The share of the budget that the node may hold from a growth of its heap until the next sample. */
     private static final int PEAK_PERCENT = 108;
 
+    /** Leaves room for the growth between two samples within the budget's tolerance of 15%. */
+    private static final int MAX_PERCENT_WITH_WORKER = 110;
+
     private final long budgetBytes;
     private final long baseBytes;
     private long allowedBytes;
@@ -26,6 +29,12 @@ final class RowCachePolicy {
     /** Returns whether the node holds too much already, before any growth. */
     boolean isExceeded(MemoryUsage usage) {
         return usage.residentBytes() > budgetBytes || usage.availableBytes() < 0;
+    }
+
+    /** Returns whether the node and its worker hold too much even with the smallest row cache. */
+    boolean lacksMemoryForWorker(MemoryUsage usage) {
+        long releasableBytes = Math.max(0, usage.rowCacheBytes() - MIN_LIMIT_BYTES);
+        return usage.residentBytes() - releasableBytes > budgetBytes / 100 * MAX_PERCENT_WITH_WORKER;
     }
 
     long updateLimit(MemoryUsage usage) {

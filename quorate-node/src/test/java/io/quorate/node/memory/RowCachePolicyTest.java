@@ -3,6 +3,8 @@ package io.quorate.node.memory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The sizes are in MiB. */
 final class RowCachePolicyTest {
@@ -53,6 +55,14 @@ final class RowCachePolicyTest {
         assertThat(fillCache()).isEqualTo(656);
         other -= 128;
         assertThat(fillCache()).isEqualTo(784);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2190, 16, false", "2210, 16, true", "2500, 330, false", "2500, 300, true"})
+    void givesUpWorkerOnlyIfSmallestCacheIsNotEnough(long resident, long cached, boolean expectedResult) {
+        MemoryUsage usage = new MemoryUsage(resident << 20, cached << 20, 0, 0, machine << 20, tables << 20);
+
+        assertThat(policy.lacksMemoryForWorker(usage)).isEqualTo(expectedResult);
     }
 
     @Test

@@ -128,6 +128,11 @@ public final class BuildWorker implements AutoCloseable {
         }
     }
 
+    /** Treats a running worker as failed: the node runs its tasks, and each later start waits longer. */
+    public void killProcess(String reason) {
+        handleInput(new TaskDispatcher.WorkerFailed(reason));
+    }
+
     /** Kills the worker. Tasks that are still open run in the node. */
     @Override
     public synchronized void close() {
