@@ -151,6 +151,19 @@ public final class ClusterFixture
         waitUntil(group + " is healthy", () -> readGroup(group).isHealthy());
     }
 
+    /** Returns the value of a metric without labels. */
+    public double readMetric(String nodeId, String name) {
+        String prefix = name + " ";
+        return cluster.getClient()
+                .getAdminClient()
+                .scrapeMetrics(getConfig().getNode(nodeId).httpAddress(), TIMEOUT)
+                .lines()
+                .filter(line -> line.startsWith(prefix))
+                .mapToDouble(line -> Double.parseDouble(line.substring(prefix.length())))
+                .findFirst()
+                .orElseThrow();
+    }
+
     /** Connects as {@code admin} with Connector/J. */
     public Connection connectToPrimary(String group) throws SQLException {
         return connectToNode(waitForPrimary(group));

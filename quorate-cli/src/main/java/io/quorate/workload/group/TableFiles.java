@@ -49,7 +49,7 @@ public final class TableFiles {
                 .sum();
     }
 
-    static Eviction evictFiles(Path dataDirectory) {
+    public static Eviction evictFiles(Path dataDirectory) {
         long startNanos = Timing.getNanos();
         long cachedBytes = 0;
         boolean isCounted = true;

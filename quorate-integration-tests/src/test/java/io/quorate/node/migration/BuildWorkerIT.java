@@ -202,16 +202,7 @@ class BuildWorkerIT {
     }
 
     private static double readMetric(String nameSuffix) {
-        String prefix = "quorate_build_worker_" + nameSuffix + " ";
-        return CLUSTER.getCluster()
-                .getClient()
-                .getAdminClient()
-                .scrapeMetrics(getNode().httpAddress(), TIMEOUT)
-                .lines()
-                .filter(line -> line.startsWith(prefix))
-                .mapToDouble(line -> Double.parseDouble(line.substring(prefix.length())))
-                .findFirst()
-                .orElseThrow();
+        return CLUSTER.readMetric(getNode().id(), "quorate_build_worker_" + nameSuffix);
     }
 
     private static List<List<String>> queryRows(String sql) throws SQLException {
