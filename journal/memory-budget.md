@@ -121,6 +121,19 @@ With everything, one cold node through the main job at 6,000 writes/s and 4,000 
 | 1,536 | 5 million | 1,379 | 235 to 329 | 49 to 93 |
 | 1,024 | 3 million | 1,025 | 30 to 130 | 17 |
 
+### When the row cache has nothing left to give
+
+At 1 GiB the row cache is smaller than the worker. With four clients repeating transactions near the size limit during two rewrites, the primary and its worker reached 1,235 MiB, and the limit is 1,178.
+
+| Option | Verdict |
+|---|---|
+| Subtract the worker from the fixed parts | Not built. It would lower the limits of transactions, or the memtables, also while no build runs. |
+| Count the heap's possible growth before a worker starts | Not built. By the table above, a node of 1 GiB would then rarely have one. |
+| **Kill the worker above 110% of the budget** | The node runs its tasks in memory that it has already, and the delay before each restart grows as after any failure. |
+
+The same load then peaked at 1,108 MiB, and both rewrites completed; one run each, on a loaded machine. These figures omit the worker's shared pages. The governor counts them, and killed at 1,127 to 1,142 MiB.
+A heap that grows in one step can still pass the limit until the next sample. The full-size runs with 2 GiB ended at 72 to 78% of their budget.
+
 ### Admission
 
 Half of the main job's keys are uniform, and each of them replaced another row, as did every row that a scan fetched by key. Hit rates of `RowCache` in a simulation at a tenth of

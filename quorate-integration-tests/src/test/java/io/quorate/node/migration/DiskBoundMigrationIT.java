@@ -93,10 +93,12 @@ class DiskBoundMigrationIT {
         CLUSTER.startProcess(primary);
 
         CLUSTER.runJsonCommand("migration", "throttle", "widen", "--max-rows-per-second=0");
-        waitUntil("the migration has completed", () -> CLUSTER.runJsonCommand("migration", "show", "widen")
-                .get("state")
-                .asString()
-                .equals("completed"));
+        waitUntil(
+                "the migration has completed",
+                () -> CLUSTER.runJsonCommand("migration", "show", "widen")
+                        .get("state")
+                        .asString()
+                        .equals("completed"));
         waitForAsynchronousReads();
     }
 
@@ -106,7 +108,8 @@ class DiskBoundMigrationIT {
         double expectedCount = countReadWaits(primary) + READ_WAITS_PER_PHASE;
         waitUntil(
                 primary + " has suspended " + READ_WAITS_PER_PHASE + " statements for reads",
-                () -> countReadWaits(primary) >= expectedCount || clients.stream().anyMatch(Future::isDone));
+                () -> countReadWaits(primary) >= expectedCount
+                        || clients.stream().anyMatch(Future::isDone));
     }
 
     private static double countReadWaits(String node) {
