@@ -68,6 +68,7 @@ public final class WarmUp {
     private record Client(Session session, PreparedStatement statement, LongFunction<Object[]> parameters) {}
 
     private final SqlEngine engine;
+    private final ScratchReader reader;
     private final BlockingQueue<Runnable> tasks;
     private final BooleanSupplier isBusy;
     private final ResultSink sink = new CountingSink();
@@ -75,9 +76,10 @@ public final class WarmUp {
     private int runningCount;
     private long lastConnectionId;
 
-    private WarmUp(SqlEngine engine, BlockingQueue<Runnable> tasks, BooleanSupplier isBusy) {
+    private WarmUp(SqlEngine engine, ScratchReader reader, BlockingQueue<Runnable> tasks, BooleanSupplier isBusy) {
         this.isBusy = isBusy;
         this.engine = engine;
+        this.reader = reader;
         this.tasks = tasks;
     }
 
@@ -88,9 +90,10 @@ public final class WarmUp {
         Directories.deleteRecursively(directory);
         try (Store store = Store.open(directory.resolve("tables"), StoreOptions.SMALL)) {
             ScratchLog log = new ScratchLog(store, tasks::add);
-            try (SqlEngine engine = new SqlEngine(store, log, log);
+            ScratchReader reader = new ScratchReader(tasks::add);
+            try (SqlEngine engine = new SqlEngine(store, reader, log, log);
                     ScratchMigration migration = new ScratchMigration(store, log, directory.resolve("migrations"))) {
-                WarmUp warmUp = new WarmUp(engine, tasks, isBusy);
+                WarmUp warmUp = new WarmUp(engine, reader, tasks, isBusy);
                 List<Client> clients = warmUp.createTableAndClients();
                 warmUp.runRounds(clients, ROUND_COUNT);
                 warmUp.runShortSessions();
@@ -183,6 +186,7 @@ public final class WarmUp {
             if (round % ROUNDS_PER_PAUSE == 0 && isBusy.getAsBoolean()) {
                 Thread.sleep(BUSY_PAUSE);
             }
+            reader.startRound(round);
             runningCount = clients.size();
             clients.forEach(client -> client.session()
                     .execute(client.statement(), client.parameters().apply(round), sink));
