@@ -42,7 +42,7 @@ Another 0.1 to 0.7 reads a second fail with a short read or a closed file, as ex
 ## A cost: the exit takes longer
 
 The kernel destroys a killed process's contexts before it closes its sockets, and waits for RCU to do so. From `SIGKILL` to the peer's end-of-file, a small process on a loaded machine took
-1.7 ms without a context, 67 ms with one and 67 ms with twelve (medians of seven). That adds to the failover after the crash of a primary that has used its readers. `io_uring` was not measured.
+1.7 ms without a context, 67 ms with one and 67 ms with twelve (medians of seven). That adds to the failover after the crash of a primary that has used its readers. [death-signal.md](death-signal.md) has the remedies.
 
 ## Wrong guesses
 

@@ -59,3 +59,34 @@ Shenandoah was no better than ZGC: that reader was 7 s behind at the end of the 
 
 With 15,000 writes/s and no migration, five kills gave gaps of 125 to 162 ms. The kernel takes 40 to 50 ms to free the node's memory before it closes
 its sockets, the promotion 19 to 38 ms, and the client's new connection the rest. A node follows its primary 1.0 to 1.3 s after its start.
+
+## A cold table
+
+With 32 million rows, 2 GiB a node and faults (`ecb1ca58`, one run), the backlog lasted 11 s. The new primary completed 19,000 to 26,000 writes/s for 4 s and then at most 41,000, on a machine
+with less than one idle core. Its SQL threads took about 150 µs a write at first, against 60 on the old primary. **The target of 2 s is still missed;** none of the following has been timed at that size.
+
+- **The filter of the unique index** was missing. [Replicas now keep it](unique-key-filter.md#every-node-keeps-the-filter).
+- **Compilation** took 0.65 cores for those 11 s. The warm-up had never suspended a write for a read, so a cold node discarded its locking code at the first miss. It now does in two rounds of three.
+
+Optimized methods that a new primary discarded within 10 s, at 3,000 writes/s with `--cold`; one run each. The **machine was overloaded,** most of all in the marked runs, which executed fewer writes:
+
+| | Uncommon traps | `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` |
+|---|---|---|
+| The warm-up reads from memory | 199, with a cut-over | 27, marked |
+| It suspends | 101, marked | 32 |
+
+So the totals do not show a gain of the warm-up. They only show that `RowLocker.lockKey` and `readLockedValue` are no longer among those methods. The traps remain on, for their 7% of SQL time, although the
+builds that they also slowed now run in a process with other options. Even without traps 440 methods were optimized after the promotion, because no warm-up runs the commit pipeline, the replication streams or
+the protocol's replies to writes. That needs a scratch group on real sockets, which is not built.
+
+Two guesses were wrong. The restarted nodes were the first to be ready, not the last, so their pacing was left alone. And the last one was the new primary, 18 s after the three replicas.
+
+## Two limits that seemed miscounted
+
+The accounting is right in both, and was not changed. These explanations come from the code; the logs of the two runs were not kept.
+
+- **An apply lag of 2 s on a healthy replica.** After the faults four nodes run, and three suffice. If the fourth is [left out](left-out-node.md), it serves the state before the cut-over for up to 30 s, and then refuses reads.
+  Either breaks a limit. In a local run it needed 13 s, of which 6 went to the merge of the staged writes, at a tenth of the peak load. So a valid run needs all four nodes within a few seconds of the grace period's end.
+  A longer grace period for replicas that serve reads would secure that, but the documents promise 5%.
+- **Over 0.1% of failed writes.** A write in flight at the kill has an unknown outcome, and counts as failed if it was scheduled before the excluded 2 s. At 30,000 writes/s and 10 ms those are 300, which is
+  0.1% of a migration of 12 s, and 0.01% of one at full size. A local run at a tenth of that load had 22, all in the quarter second before the kill.

@@ -37,7 +37,7 @@ The same command after the write traces, the floors of background threads and th
 | ab15022a | 254,792 | 27.0 → 16.7 | 6.9 | 146 | Write window 37 ms | 1,573 | 3.2 |
 
 All six were correct, and none valid. The host was overloaded in the first three. Both quiet runs of ab15022a broke the write window, and no quiet run of an earlier commit did,
-which suggested a cost of the floors (d7abb486, ada55154). **The next series refutes that.** The failed writes of one run have no established cause.
+which suggested a cost of the floors (d7abb486, ada55154). **The next series refutes that.** The failed writes of one run are probably those [in flight at the kill](failover-tail.md#two-limits-that-seemed-miscounted).
 
 The same with `--no-verify --no-control`, before (836639a9) and with the floors (ada55154):
 

@@ -44,3 +44,22 @@ The scan started after one seek for every 100 keys, and used a RocksDB iterator,
 
 The scan sleeps three quarters of the time, so 3 billion keys still take about half an hour. Until then, and for each false positive, a new key costs an
 [asynchronous seek](cold-reads.md). Only filters that persist would avoid that: the last option above, or a file of unique prefixes beside each table file. Neither is built.
+
+## Every node keeps the filter
+
+**The guess that an asynchronous seek makes the wait harmless was wrong.** With 32 million rows on separate machines (`ecb1ca58`), a new primary made 31,000 disk reads a second
+instead of 19,000, and its SQL threads took 2.35 cores instead of 1.78. The scan got 0.09 cores of that saturated machine, and still ran a minute later.
+
+| Option | Verdict |
+|---|---|
+| A faster scan after the promotion | Not built. It takes several seconds of CPU just when the backlog needs them. |
+| A filter beside each table file | Not built. It would survive restarts too, but RocksDB's compactions write those files. |
+| Keep the primary's filter, and hand it a second one from apply | Not built: two mechanisms for one invariant |
+| **One filter in the store, to which apply adds** | It outlives epochs, and needs nothing from the lock table |
+
+A key that is submitted but not applied is still in the lock table, where a writer finds it first. So the filter only has to agree with the store, and `Batch.put` sees every
+write of a complete index, those of a left-out node's merge included. The filter belongs to the `Keyspace` object, so a drop, a move or a snapshot ends it.
+The scan starts after the batch in which apply first saw the new filter. Starting it at once failed two of the four tests in `UniqueKeyFilterTest`.
+
+A node that no statement has asked builds only filters of at least 500,000 keys. The costs are a replica's memory, one cache miss in apply for each new key, and a scan after
+each restart. Only applied writes now start a build, so one large transaction no longer gets a filter while it runs. Neither those costs nor the gain have been timed.

@@ -1,7 +1,7 @@
 # Warm caches after a cut-over, a promotion and a restart
 
 **Decision: after a cut-over, a miss converts the row that is still cached in the old layout, and the new layout's files are opened before the node reports that it is ready.
-A restart reads the hot rows back from a list of their keys. A promotion needs nothing.**
+A restart reads the hot rows back from a list of their keys. A promotion needs only the filters of unique keys.**
 
 ## Problem
 
@@ -45,8 +45,8 @@ The file also says that the store was disk-bound. The node then opens its files 
 
 ## A promotion
 
-Every node writes every row through its cache, and a replica that serves reads has the read-hot rows and open files too. Only the filter of a unique index is missing, and a unique check without it is now
-an asynchronous seek. A node that has served no statement for a minute has closed its files, and takes the 1.5 to 3 s above.
+Every node writes every row through its cache, and a replica that serves reads has the read-hot rows and open files too. Only the filter of a unique index was missing. That seemed harmless, but
+[was not](unique-key-filter.md#every-node-keeps-the-filter). A node that has served no statement for a minute has closed its files, and takes the 1.5 to 3 s above.
 
 ## Results
 
