@@ -33,6 +33,7 @@ Each file records one design decision: the problem, the options with their figur
 - [Acknowledging a write before it is applied](early-acknowledgement.md)
 - [How many SQL event loops run](event-loop-scaling.md)
 - [The seconds after a fault](failover-tail.md)
+- [How soon the sockets of a killed node close](death-signal.md)
 - [Detection time against false promotions](failure-detection.md)
 - [Fleet runs](fleet-runs.md)
 - [Status of 1,000 nodes](fleet-status.md)

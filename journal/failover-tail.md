@@ -89,4 +89,4 @@ The accounting is right in both, and was not changed. These explanations come fr
   Either breaks a limit. In a local run it needed 13 s, of which 6 went to the merge of the staged writes, at a tenth of the peak load. So a valid run needs all four nodes within a few seconds of the grace period's end.
   A longer grace period for replicas that serve reads would secure that, but the documents promise 5%.
 - **Over 0.1% of failed writes.** A write in flight at the kill has an unknown outcome, and counts as failed if it was scheduled before the excluded 2 s. At 30,000 writes/s and 10 ms those are 300, which is
-  0.1% of a migration of 12 s, and 0.01% of one at full size. A local run at a tenth of that load had 22, all in the quarter second before the kill.
+  0.1% of a migration of 12 s, and 0.01% of one at full size. A local run at a tenth of that load had 22, all within 0.3 s before the kill.
