@@ -122,6 +122,8 @@ class ReplicatedStatementIT {
                 "ADD c TIMESTAMP DEFAULT ('2024-01-01 00:00:00')",
                 "ADD c TIME(6) DEFAULT (NOW(6))",
                 "ADD c DATE DEFAULT (CURDATE()), ADD d TIME DEFAULT (UTC_TIMESTAMP())",
+                "ADD s CHAR(1) DEFAULT 'a'; ADD g INT AS (s = 'A') STORED; MODIFY s CHAR(1) COLLATE utf8mb4_bin",
+                "ADD s CHAR(4) CHARSET latin1 DEFAULT 'a'; MODIFY s BINARY(4)",
                 "RENAME INDEX by_a TO renamed; ADD id INT AUTO_INCREMENT PRIMARY KEY",
                 "DROP KEY by_a; ADD UNIQUE by_a (a); DROP KEY by_b, ADD UNIQUE by_b (b); ADD id INT AUTO_INCREMENT UNIQUE"
             })

@@ -12,6 +12,7 @@ import io.quorate.schema.RowNumberColumn;
 import io.quorate.schema.SqlQuoting;
 import io.quorate.schema.TableChange;
 import io.quorate.schema.TableDefinition;
+import io.quorate.schema.TypeKind;
 import io.quorate.sql.metadata.DefinitionFormatter;
 import io.quorate.store.catalog.CatalogTransition;
 import java.time.ZoneId;
@@ -66,6 +67,10 @@ final class AlterQuery {
         if (!source.comment().equals(target.comment()) || (clauses.isEmpty() && !isRenamed)) {
             clauses.add("COMMENT=" + SqlQuoting.quoteString(target.comment()));
         }
+        if (recomputesGeneratedColumn() || convertsCharToBinary()) {
+            // MySQL can change a collation in place, and then keeps outdated generated values and the padding of CHAR.
+            clauses.add("ALGORITHM=COPY");
+        }
         if (isRenamed) {
             clauses.add("RENAME TO " + DdlQueries.formatName(target));
         }
@@ -75,6 +80,18 @@ final class AlterQuery {
                 true,
                 zone,
                 InitialValues.findStartTime(listAddedColumns(), zone));
+    }
+
+    private boolean recomputesGeneratedColumn() {
+        return new TableChange(source, target).findChangedExpressions().generatedColumns().stream()
+                .anyMatch(column -> findDeclaredPosition(source, column.id()) >= 0);
+    }
+
+    private boolean convertsCharToBinary() {
+        return source.declaredColumns().stream()
+                .filter(column -> column.type().kind() == TypeKind.CHAR)
+                .flatMap(column -> target.findColumnById(column.id()).stream())
+                .anyMatch(column -> column.type().kind() == TypeKind.BINARY);
     }
 
     private List<Column> listAddedColumns() {

@@ -2,12 +2,12 @@ package io.quorate.node.binlog;
 
 import io.quorate.schema.Column;
 import io.quorate.schema.ColumnDefault;
+import io.quorate.schema.ColumnType;
 import io.quorate.schema.TypeKind;
 import io.quorate.schema.value.Temporals;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.ZoneId;
@@ -48,13 +48,23 @@ final class InitialValues {
     }
 
     private static @Nullable Instant findLatestTime(Stream<Column> columns, ZoneId zone, Instant earliestTime) {
-        return columns.flatMap(column -> Stream.ofNullable(findTruncatedTime(column, zone, earliestTime)))
+        return columns.flatMap(column -> Stream.ofNullable(findStoredTime(column, zone, earliestTime)).map(time -> time.minus(getMaxRoundingIncrease(column))))
                 .max(Comparator.naturalOrder())
                 .orElse(null);
     }
 
+    /** A call with more fractional digits than its column is rounded instead, which can add half a unit. */
+    private static Duration getMaxRoundingIncrease(Column column) {
+        ColumnType type = column.type();
+        boolean isRounded = column.defaultValue() instanceof ColumnDefault.Call call
+                && call.scale() > type.scale()
+                && type.kind().isTemporal()
+                && type.kind() != TypeKind.DATE;
+        return isRounded ? Duration.ofMillis(500).dividedBy(Math.powExact(10, type.scale())) : Duration.ZERO;
+    }
+
     /** A time of day stands for its first occurrence from the second of {@code earliestTime} on. */
-    private static @Nullable Instant findTruncatedTime(Column column, ZoneId zone, Instant earliestTime) {
+    private static @Nullable Instant findStoredTime(Column column, ZoneId zone, Instant earliestTime) {
         ColumnDefault.Function function = switch (column.defaultValue()) {
             case ColumnDefault.CurrentTimestamp _ -> ColumnDefault.Function.NOW;
             case ColumnDefault.Call call -> call.function();
@@ -79,9 +89,7 @@ final class InitialValues {
                     ? null
                     : (time.isBefore(earliest) ? time.plusDays(1) : time).toInstant();
         }
-        LocalDateTime time = column.type().kind() == TypeKind.YEAR
-                ? LocalDate.ofYearDay(((Number) value).intValue(), 1).atStartOfDay()
-                : Temporals.toDateTime(value, zone);
+        LocalDateTime time = Temporals.toDateTime(value, zone);
         return time == null ? null : time.atZone(valueZone).toInstant();
     }
 }
