@@ -36,6 +36,16 @@ time zone from the history and the start time from the initial values. Generated
 - An import creates a table before the index of its `AUTO_INCREMENT` column, which MySQL refuses. The attribute now arrives with the index.
 - Stored JSON can hold `-1.50`, which no double prints. It is sent as a decimal.
 
+A later [check](checks/binary-log.md) found more statements that left a replica with other rows, and no error:
+
+| Cause | Fix |
+|---|---|
+| A `FLOAT` default was printed with six digits. | All digits are printed, also for `DOUBLE`. |
+| An expression default of a `TIMESTAMP` ran in UTC. | The statement has the migration's zone. |
+| The start time was the latest stored value, but a column can round `NOW(6)` up, and a `TIME` took the date of the reading. | `InitialValues` uses lower bounds. Logging the time would have changed the entries that 0.2.0 has already written. |
+| Without a primary key, a renamed unique index moved behind another, which then decided the order of a later numbering. | The other unique indexes are added again. That alone failed, because MySQL ignores an index that is dropped and added unchanged; it needs `FORCE`. |
+| MySQL changes a collation in place. It keeps outdated generated values, crashes at the next update of an indexed one, and keeps the spaces of `CHAR` in `BINARY`. | `ALGORITHM=COPY` |
+
 **A new `AUTO_INCREMENT` column** has the numbers that the primary logged in a hidden column, under concurrent writes. A replica would number differently, and then update the wrong rows without an error.
 
 | Option | Result |
@@ -69,7 +79,16 @@ Until the log reaches its budget, each segment is a new file that is first fille
 ## mysqldump
 
 With `gtid_mode=ON`, `mysqldump --single-transaction` takes the global read lock, which readers, writers and replicas refuse. Those two roles therefore see `OFF`.
-An admin who dumps a replica needs `--set-gtid-purged=OFF`. Accepting the lock there would make a dump with several connections inconsistent.
+An admin's dump of a replica was at first refused, which broke a use of 0.2.0.
+
+| Option | Result |
+|---|---|
+| Accept every global lock on a replica | A dump with several connections would be inconsistent. |
+| Show `gtid_mode=OFF` on replicas | A MySQL replica could no longer follow one by GTID set. |
+| **Accept only `FLUSH LOCAL TABLES WITH READ LOCK`, as one snapshot of that session** | Chosen. `mysqldump` 8.4.2 sends that spelling, as it does `READ LOCAL`. `BEGIN` continues the snapshot, so the position is exact whenever it is read. |
+
+Imports ignore the global lock, and their snapshots can open after it. The least index of all snapshots was therefore too early. It is now the index of the imports'
+snapshots, because nothing else changes under the lock, and error 1236 if they have no common one.
 
 ## Changed tests
 

@@ -83,8 +83,9 @@ final class AlterQuery {
     }
 
     private boolean recomputesGeneratedColumn() {
-        return new TableChange(source, target).findChangedExpressions().generatedColumns().stream()
-                .anyMatch(column -> findDeclaredPosition(source, column.id()) >= 0);
+        return new TableChange(source, target)
+                .findChangedExpressions().generatedColumns().stream()
+                        .anyMatch(column -> findDeclaredPosition(source, column.id()) >= 0);
     }
 
     private boolean convertsCharToBinary() {

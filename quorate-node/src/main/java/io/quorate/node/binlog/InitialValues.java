@@ -48,7 +48,8 @@ final class InitialValues {
     }
 
     private static @Nullable Instant findLatestTime(Stream<Column> columns, ZoneId zone, Instant earliestTime) {
-        return columns.flatMap(column -> Stream.ofNullable(findStoredTime(column, zone, earliestTime)).map(time -> time.minus(getMaxRoundingIncrease(column))))
+        return columns.flatMap(column -> Stream.ofNullable(findStoredTime(column, zone, earliestTime))
+                        .map(time -> time.minus(getMaxRoundingIncrease(column))))
                 .max(Comparator.naturalOrder())
                 .orElse(null);
     }
