@@ -1,6 +1,7 @@
 package io.quorate.node.sql;
 
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /**
  * Decides how many event loops serve the clients (journal/event-loop-scaling.md). A few busy loops need fewer wake-ups
@@ -25,16 +26,29 @@ final class ActiveLoopCount {
      */
     private static final double TARGET_UTILIZATION = 0.8;
 
+    /** Lowers both utilizations while a migration runs, whose bursts would saturate the loops (journal/migration-bursts.md). */
+    private static final double MIGRATION_HEADROOM = 0.2;
+
+    /** The expected rise of the demand at the start of a migration, which adds work to each write and runs it uncompiled. */
+    private static final double MIGRATION_START_FACTOR = 1.5;
+
     private static final long GROWTH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long SHRINK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private final int maxCount;
+    private final BooleanSupplier migrationDetector;
     private volatile int count;
+    private boolean wasMigrating;
+
+    /** The demand, in saturated loops, over the latest period of at least {@link #GROWTH_INTERVAL_NANOS}. */
+    private double busyLoopCount;
+
     private long intervalStartNanos;
     private long intervalBusyNanos;
 
-    ActiveLoopCount(int maxCount, long nowNanos) {
+    ActiveLoopCount(int maxCount, BooleanSupplier migrationDetector, long nowNanos) {
         this.maxCount = maxCount;
+        this.migrationDetector = migrationDetector;
         count = maxCount;
         intervalStartNanos = nowNanos;
     }
@@ -48,15 +62,27 @@ final class ActiveLoopCount {
         double utilization = (double) busyNanos / sampleNanos;
         long intervalNanos = nowNanos - intervalStartNanos;
         intervalBusyNanos += busyNanos;
+        if (intervalNanos >= GROWTH_INTERVAL_NANOS) {
+            busyLoopCount = (double) intervalBusyNanos / intervalNanos;
+        }
+        boolean isMigrating = migrationDetector.getAsBoolean();
+        double headroom = isMigrating ? MIGRATION_HEADROOM : 0;
         if (utilization >= SATURATED_UTILIZATION) {
             startInterval(maxCount, nowNanos);
-        } else if (intervalNanos >= GROWTH_INTERVAL_NANOS
-                && intervalBusyNanos >= GROWTH_UTILIZATION * count * intervalNanos) {
+        } else if (isMigrating && !wasMigrating) {
+            startInterval(
+                    Math.clamp(computeRequiredCount(MIGRATION_START_FACTOR * busyLoopCount, headroom), count, maxCount),
+                    nowNanos);
+        } else if (intervalNanos >= GROWTH_INTERVAL_NANOS && busyLoopCount >= (GROWTH_UTILIZATION - headroom) * count) {
             startInterval(Math.min(count + 1, maxCount), nowNanos);
         } else if (intervalNanos >= SHRINK_INTERVAL_NANOS) {
-            int requiredCount = (int) Math.ceil(intervalBusyNanos / (TARGET_UTILIZATION * intervalNanos));
-            startInterval(Math.min(count, Math.max(MIN_COUNT, requiredCount)), nowNanos);
+            startInterval(Math.min(count, computeRequiredCount(busyLoopCount, headroom)), nowNanos);
         }
+        wasMigrating = isMigrating;
+    }
+
+    private static int computeRequiredCount(double demandLoopCount, double headroom) {
+        return Math.max(MIN_COUNT, (int) Math.ceil(demandLoopCount / (TARGET_UTILIZATION - headroom)));
     }
 
     private void startInterval(int newCount, long nowNanos) {

@@ -6,6 +6,7 @@ import io.quorate.cluster.NettyTransport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** The event loops that run statements. Direct sessions use only as many of them as the load needs. Thread-safe. */
@@ -18,12 +19,12 @@ final class SqlEventLoops {
     private final List<EventLoop> loops = new ArrayList<>();
     private final AtomicInteger sessionCounter = new AtomicInteger();
 
-    SqlEventLoops(int maxCount) {
-        this(maxCount, READ_SLOT_COUNT);
+    SqlEventLoops(int maxCount, BooleanSupplier isMigrating) {
+        this(maxCount, READ_SLOT_COUNT, isMigrating);
     }
 
-    SqlEventLoops(int maxCount, int readSlotCount) {
-        activeLoops = new ActiveLoopCount(maxCount, System.nanoTime());
+    SqlEventLoops(int maxCount, int readSlotCount, BooleanSupplier isMigrating) {
+        activeLoops = new ActiveLoopCount(maxCount, isMigrating, System.nanoTime());
         group = NettyTransport.createEventLoopGroup(
                 "sql",
                 maxCount,

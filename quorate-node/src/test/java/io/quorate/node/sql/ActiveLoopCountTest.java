@@ -7,7 +7,8 @@ import org.junit.jupiter.api.Test;
 class ActiveLoopCountTest {
     private static final long SAMPLE_NANOS = ActiveLoopCount.SAMPLE_NANOS;
 
-    private final ActiveLoopCount activeLoops = new ActiveLoopCount(8, 0);
+    private boolean isMigrating;
+    private final ActiveLoopCount activeLoops = new ActiveLoopCount(8, () -> isMigrating, 0);
     private long nowNanos;
 
     @Test
@@ -39,6 +40,27 @@ class ActiveLoopCountTest {
         runLoad(0.5, 200);
 
         assertThat(runLoad(2, 1)).isEqualTo(8);
+    }
+
+    @Test
+    void addsLoopsAtTheStartOfAMigrationAndRemovesThemAfterIt() {
+        assertThat(runLoad(1.45, 200)).isEqualTo(2);
+
+        isMigrating = true;
+        assertThat(runLoad(1.45, 1)).isEqualTo(4);
+        assertThat(runLoad(2.2, 200)).isEqualTo(4);
+        assertThat(runLoad(2.8, 40)).isEqualTo(5);
+
+        isMigrating = false;
+        assertThat(runLoad(1.45, 50)).isEqualTo(2);
+    }
+
+    @Test
+    void addsNoLoopForAMigrationUnderLowLoad() {
+        runLoad(0.65, 200);
+        isMigrating = true;
+
+        assertThat(runLoad(0.65, 1)).isEqualTo(2);
     }
 
     /** Spreads the work of {@code busyLoopCount} saturated loops over the active ones, and returns their final number. */

@@ -49,6 +49,11 @@ public final class SqlEngine implements AutoCloseable {
         return ddlService.hasMigration(tag);
     }
 
+    /** Returns whether a migration has started its build and has not finished. */
+    public boolean hasRunningMigration() {
+        return !ddlService.listMigrationTargets().isEmpty();
+    }
+
     public Session openSession(SessionOptions options) {
         return services.openSession(options);
     }
