@@ -11,6 +11,7 @@ Each file records one design decision: the problem, the options with their figur
 - [The cost of a row in a JVM's first build](build-cost.md)
 - [Build tasks without a store, and what a row still costs](build-tasks.md)
 - [A build in a worker process](build-worker.md)
+- [The bursts at a migration's start and cut-over](migration-bursts.md)
 - [Client authentication](client-authentication.md)
 - [Router cost and sysbench](client-performance.md)
 - [The cold benchmark](cold-benchmark.md)

@@ -42,6 +42,9 @@ The prototype is `6f72a521`. It waited for a killed worker, which took 9.8 s to 
 In the simulation, with a floor of 0.8 processors and a worker that gets 0.5, the node needs 0.73 if it takes the oldest task, 0.49 for the newest, and 0.25 to 0.35 if it **first takes
 tasks that it has not sent**. The window then adds no more, so a stuck oldest task becomes the newest. With that rule the same case gave 41,000 to 51,000 rows/s, again on a loaded machine; it has not been timed on a quiet one.
 
+A third mistake: only processor time repaid the deficit, and a short task in the node uses less of that than it waits. After a worker had needed 3 s to start, `BuildWorkerIT`'s build at 200 rows/s
+sent it no task that it could complete for two minutes. A quarter of a second without tasks now clears the deficit. Crediting every gap between tasks broke the floor of a starved worker.
+
 ## The main job on one machine
 
 32 vCPUs, 3 million rows, peak load, no faults unless stated, not verified. The prototype ran alternately (`9ae3714f`, `4e568e4b`); a third round on an overloaded host was void, but for three tasks: 196,000 rows/s, 5.5 → 12.3 ms.
@@ -75,7 +78,7 @@ The product, with eight tasks. **Each row is one run,** and only those with litt
 - **A burst of 0.5 to 0.75 s at the start sets the p99,** and a shorter one at the cut-over. 1% of this migration is about 0.1 s. In between, the quarter seconds have 5 to 15 ms, against 3 to 7 before.
 - The start discards 15 to 30 compiled methods of a node, among them apply's and the commit's, and the cut-over about 30. That was the first guess for the burst, and the worker's start the second. It survived
   the removal of each, and the rehearsal. It also delays reads, and exceeds what the nodes trace. At a sixth of the load, the generator discards almost no code then, and the nodes have no long safepoint.
-  **Its cause is not established.** Not yet excluded: the flush of all memtables with which every node starts its build, and the creation of the column families.
+  It has [several causes](migration-bursts.md).
 - Deferring apply saved at most 0.3 of its 2.2 vCPUs, and showed no gain in latency, so it was not adopted.
 
 ## A cold compiler
