@@ -1,13 +1,9 @@
 package io.quorate.platform;
 
-import static java.lang.foreign.ValueLayout.JAVA_INT;
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
-import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
 import java.nio.file.Path;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,8 +16,6 @@ public final class SpaceReserve {
     public static final String FILE_NAME = "space-reserve";
 
     private static final Logger LOG = LoggerFactory.getLogger(SpaceReserve.class);
-    private static final LinuxFunction FALLOCATE =
-            new LinuxFunction("fallocate", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG));
 
     /** The file does not grow into the last free bytes, which small files need. */
     private static final long MIN_FREE_BYTES = 1 << 20;
@@ -102,11 +96,9 @@ public final class SpaceReserve {
 
     /** Leaves the file empty on a file system that cannot preallocate. */
     private void growFile(long byteCount) {
-        try (Arena arena = Arena.ofConfined()) {
+        try {
             var _ = file.createNewFile();
-            int descriptor = LinuxFunction.OPEN.call(arena.allocateFrom(file.getPath()), LinuxFunction.WRITE_ONLY);
-            FALLOCATE.call(descriptor, 0, 0L, byteCount);
-            LinuxFunction.CLOSE.call(descriptor);
+            var _ = FileAllocation.tryAllocate(file.toPath(), byteCount);
         } catch (IOException e) {
             LOG.warn("cannot create {}: {}", file, e.getMessage());
         }

@@ -162,6 +162,7 @@ final class SegmentChain implements Closeable {
         try (SegmentWriter previous = writer) {
             previous.syncFrames();
             segments = retainedPrefix;
+            pool.setBytesPerSync(previous.getMeanBytesPerSync());
             writer = createSegment();
             previous.appendFrame(new Frame.End(), END_FRAME_BYTES);
             previous.syncFrames();

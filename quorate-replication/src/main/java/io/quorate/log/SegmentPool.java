@@ -1,5 +1,6 @@
 package io.quorate.log;
 
+import io.quorate.platform.FileAllocation;
 import io.quorate.platform.Directories;
 import io.quorate.platform.FileDeleter;
 import java.io.IOException;
@@ -33,6 +34,9 @@ final class SegmentPool implements AutoCloseable {
     private static final int PREWRITE_BYTES = 64 << 10;
     private static final Duration MAX_PREWRITE_DURATION = Duration.ofSeconds(1);
 
+    /** From this size on, the zeros cost more than a change of metadata in each sync (journal/disk-stalls.md). */
+    private static final long BULK_SYNC_BYTES = 128 << 10;
+
     private final FileOpener opener;
     private final Path directory;
     private final int segmentBytes;
@@ -42,6 +46,7 @@ final class SegmentPool implements AutoCloseable {
     private final ExecutorService deletionExecutor = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("log-deleter").daemon().factory());
     private volatile boolean isClosed;
+    private volatile boolean areSyncsLarge;
 
     /** Confined to the thread that takes files. */
     private long lastTakeNanos = System.nanoTime();
@@ -73,6 +78,11 @@ final class SegmentPool implements AutoCloseable {
         return emptyFile;
     }
 
+    /** While the log writes much in each sync, as in a bulk load, new files are only allocated. */
+    void setBytesPerSync(long byteCount) {
+        areSyncsLarge = byteCount >= BULK_SYNC_BYTES;
+    }
+
     /** Accepts a file that holds no retained entry. */
     void releaseFile(Path path) {
         if (path.toFile().length() != segmentBytes || !freeFiles.offer(path)) {
@@ -99,14 +109,9 @@ final class SegmentPool implements AutoCloseable {
             return;
         }
         Path path = generatePath();
-        try (FileChannel channel = openNewFile(path);
-                Arena arena = Arena.ofConfined()) {
-            ByteBuffer zeros =
-                    arena.allocate(PREWRITE_BYTES, DirectIo.BLOCK_BYTES).asByteBuffer();
-            long startNanos = System.nanoTime();
-            for (int offset = 0; offset < segmentBytes; offset += PREWRITE_BYTES) {
-                LockSupport.parkNanos(startNanos + durationNanos * offset / segmentBytes - System.nanoTime());
-                DirectIo.writeFully(channel, zeros.slice(0, Math.min(PREWRITE_BYTES, segmentBytes - offset)), offset);
+        try (FileChannel channel = openNewFile(path)) {
+            if (!areSyncsLarge || !FileAllocation.tryAllocate(path, segmentBytes)) {
+                writeZeros(channel, durationNanos);
             }
             channel.force(true);
             opener.syncDirectory(directory);
@@ -117,6 +122,18 @@ final class SegmentPool implements AutoCloseable {
             LOG.warn("cannot prewrite a log segment: path={}, error={}", path, e.getMessage());
         }
         deleteFile(path);
+    }
+
+    private void writeZeros(FileChannel channel, long durationNanos) throws IOException {
+        try (Arena arena = Arena.ofConfined()) {
+            ByteBuffer zeros =
+                    arena.allocate(PREWRITE_BYTES, DirectIo.BLOCK_BYTES).asByteBuffer();
+            long startNanos = System.nanoTime();
+            for (int offset = 0; offset < segmentBytes; offset += PREWRITE_BYTES) {
+                LockSupport.parkNanos(startNanos + durationNanos * offset / segmentBytes - System.nanoTime());
+                DirectIo.writeFully(channel, zeros.slice(0, Math.min(PREWRITE_BYTES, segmentBytes - offset)), offset);
+            }
+        }
     }
 
     private Path generatePath() {

@@ -29,6 +29,8 @@ final class SegmentWriter implements Closeable {
     private final SpaceWaiter spaceWaiter;
     private long blocksOffset;
     private long syncedOffset;
+    private long syncedBytes;
+    private long syncCount;
 
     /** Continues {@code segment} at {@code offset}. What precedes it must be durable. */
     SegmentWriter(FileOpener opener, Segment segment, long offset, Buffers buffers, SpaceWaiter spaceWaiter)
@@ -81,8 +83,14 @@ final class SegmentWriter implements Closeable {
         if (syncedOffset < getOffset()) {
             writeBlocks();
             channel.force(false);
+            syncedBytes += getOffset() - syncedOffset;
+            syncCount++;
             syncedOffset = getOffset();
         }
+    }
+
+    long getMeanBytesPerSync() {
+        return syncedBytes / Math.max(1, syncCount);
     }
 
     private void writeBlocks() throws IOException {
