@@ -1,5 +1,6 @@
 package io.quorate.workload.group;
 
+import io.quorate.platform.BlockDevices;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -48,10 +49,7 @@ public record NodeUsage(
 
     private static @Nullable DeviceReads findDeviceReads(Path directory) {
         try {
-            long device = (Long) Files.getAttribute(directory, "unix:dev");
-            // The kernel's encoding: bits 8 to 19 are the major number, and the others the minor one.
-            String name = (device >> 8 & 0xfff) + ":" + ((device & 0xff) | (device >> 12 & 0xfff00));
-            String[] fields = Files.readString(Path.of("/sys/dev/block", name, "stat"))
+            String[] fields = Files.readString(BlockDevices.resolveSysfsDirectory(directory).resolve("stat"))
                     .strip()
                     .split("\\s+", -1);
             return new DeviceReads(Long.parseLong(fields[0]), Long.parseLong(fields[2]) * SECTOR_BYTES);
