@@ -29,6 +29,7 @@ Each file records one design decision: the problem, the options with their figur
 - [Parsing DDL](ddl-parser.md)
 - [One policy for the disk](disk-budget.md)
 - [One scheduler for background disk I/O](disk-scheduler.md)
+- [Stalls of a cold primary's disk](disk-stalls.md)
 - [The time estimate of a dry run](dry-run-estimate.md)
 - [The durable log](durable-log.md)
 - [Acknowledging a write before it is applied](early-acknowledgement.md)

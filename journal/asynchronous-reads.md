@@ -13,7 +13,7 @@ The prototype had its own `epoll` loop, threw on any error, and never closed wit
 | How completions reach the loop | The eventfd is an `EpollIoHandle`, edge-triggered and never read, like Netty's own. One `io_getevents` collects the batch. | A thread that waits and wakes the loop: two wake-ups for one. |
 | When to submit | In the `IoHandler` decorator, just before the loop polls. That covers the reads of sockets, tasks and completions. | A task for each batch would run before the later tasks of its iteration. |
 | The result | A callback on the read's own buffer | A future with an array, which allocates 4 KiB for each miss. |
-| A full device queue | `io_submit` waits, and with it the loop. The devices here take 256 requests, so a hung disk blocks a loop only after that many. | `RWF_NOWAIT`; see below. |
+| A full device queue | `io_submit` waits, and with it the loop. The devices here take 256 requests, and a node now [uses at most half of them](disk-stalls.md). | `RWF_NOWAIT`; see below. |
 | A hung disk | The callback fails after 1 s. The slot, its buffer and the descriptor stay reserved until the kernel reports the read. | `io_cancel` does nothing for files. Reusing the slot would let a late read overwrite another's bytes. |
 | Closing | Pending reads fail at once, and another thread calls `io_destroy` before it frees the buffers. | `io_destroy` on the loop waits for the disk. |
 | `fs.aio-max-nr`, 65,536 by default for the whole host | A loop takes 128 at its first read, and the workers share up to 16 contexts of 32. After a refusal the loop uses workers, and asks again a minute later. | Contexts from the start: 12 loops would exhaust the limit at 43 nodes, most of which never read. |

@@ -88,7 +88,16 @@ The slow state is a plateau: after some GB at 1,000 MiB/s, the device accepts 39
 - Five floors of 32 MiB/s, with the logs and compactions, exceed the plateau, and at the floor the baseline accepted the slow fsyncs within seconds. The floor is now 8 MiB/s while fsyncs take four times their baseline and 4 ms more,
   and the baseline rises by at most 2% an interval while paced work runs. `IoSchedulerTest` therefore gives a lasting rise of 40 times 30 s to be accepted, not 20.
 
-**These two corrections are only simulated, not timed,** and the cold setting on one machine has not been timed at all. A limit that follows latency learns of a full cache too late, so a valid run on that disk probably needs fewer bytes.
+**The corrections did not cure it.** The same benchmark with `a586f435` (`7387e057`), and with its limit removed (`c24d3298`), alternating. One run with the limit exceeded the operator's timeout of 180 s.
+
+| | Rows/s | Write p99 before → during, ms | Writes completed |
+|---|---|---|---|
+| No limit | 185,000; 201,000; 215,000 | 124 → failed; 450 → 15,838; 71 → failed | 91.9%; 98.3%; 88.4% |
+| **With the limit** | 202,000; 188,000 | 256 → 9,496; 277 → 6,581 | At least 99% |
+
+The limit helps, and stays. But both are far worse than `3811d52e`, already before the migration, when the nodes wrote 360 to 1,020 MiB/s. So the limit on compactions was not the only cause, and perhaps none. One that was counted since
+is [the zeros of a retained log](disk-stalls.md#the-zeros-of-a-retained-log). Six compaction threads in place of three, and the host, are not excluded. The cold setting on one machine has not been timed at all.
+A limit that follows latency learns of a full cache too late, so a valid run on that disk probably needs fewer bytes.
 
 ## A log sync stays two requests
 

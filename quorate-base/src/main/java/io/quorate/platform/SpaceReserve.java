@@ -1,6 +1,5 @@
 package io.quorate.platform;
 
-
 import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;

@@ -1,7 +1,7 @@
 package io.quorate.log;
 
-import io.quorate.platform.FileAllocation;
 import io.quorate.platform.Directories;
+import io.quorate.platform.FileAllocation;
 import io.quorate.platform.FileDeleter;
 import java.io.IOException;
 import java.lang.foreign.Arena;

@@ -49,7 +49,8 @@ public record NodeUsage(
 
     private static @Nullable DeviceReads findDeviceReads(Path directory) {
         try {
-            String[] fields = Files.readString(BlockDevices.resolveSysfsDirectory(directory).resolve("stat"))
+            String[] fields = Files.readString(
+                            BlockDevices.resolveSysfsDirectory(directory).resolve("stat"))
                     .strip()
                     .split("\\s+", -1);
             return new DeviceReads(Long.parseLong(fields[0]), Long.parseLong(fields[2]) * SECTOR_BYTES);
