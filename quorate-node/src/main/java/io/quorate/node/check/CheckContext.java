@@ -2,6 +2,7 @@ package io.quorate.node.check;
 
 import io.quorate.cluster.admin.GroupEvent;
 import io.quorate.commit.CommitService;
+import io.quorate.node.eligibility.ConditionTracker;
 import io.quorate.node.peer.PeerNetwork;
 import io.quorate.node.replica.Replica;
 import io.quorate.replication.Member;
@@ -23,6 +24,7 @@ public record CheckContext(
         String group,
         Store store,
         Replica replica,
+        ConditionTracker conditions,
         CommitService commits,
         PeerNetwork network,
         Consumer<GroupEvent> eventRecorder,

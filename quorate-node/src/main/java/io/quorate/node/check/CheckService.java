@@ -8,7 +8,10 @@ import io.quorate.cluster.admin.check.CheckApi;
 import io.quorate.cluster.http.GaugeSet;
 import io.quorate.cluster.http.HttpRoutes;
 import io.quorate.commit.CommitService;
+import io.quorate.node.eligibility.ConditionFlag;
+import io.quorate.node.eligibility.NodeEligibility;
 import io.quorate.node.replica.TableRepair;
+import io.quorate.node.snapshot.SnapshotInstaller;
 import io.quorate.replication.Member;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -19,7 +22,7 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Starts a node's part in the consistency check, and exposes its endpoints, alerts and metrics. */
-public final class CheckService implements AutoCloseable {
+public final class CheckService implements SnapshotInstaller.Guard, AutoCloseable {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
     private static final Duration VERIFICATION_INTERVAL = Duration.ofSeconds(2);
     private static final Duration NOTIFICATION_INTERVAL = Duration.ofSeconds(1);
@@ -34,7 +37,7 @@ public final class CheckService implements AutoCloseable {
     private final SnapshotGuard snapshotGuard;
     private final List<PeriodicTask> tasks = new ArrayList<>();
 
-    /** Must precede the start of replication. */
+    /** Must precede the start of apply, whose check entries it observes. */
     public CheckService(CheckContext context, TableRepair repair, Path dataDirectory) {
         this.context = context;
         SnapshotMarker snapshotMarker =
@@ -46,11 +49,9 @@ public final class CheckService implements AutoCloseable {
         repairStarter = new RepairStarter(context, runner, damageMonitor);
         snapshotGuard = new SnapshotGuard(
                 context,
-                repair,
                 runner,
                 snapshotMarker,
                 () -> pacing.requestPass(context.store().getAppliedIndex()));
-        repair.setAdmissionCheck(this::findAdmissionObstacle);
     }
 
     /** The background check pauses for a limited time while {@code isBuildRunning}. */
@@ -100,7 +101,7 @@ public final class CheckService implements AutoCloseable {
     }
 
     /** A new voter would copy one side of a dispute, and could so decide it. */
-    private @Nullable String findAdmissionObstacle() {
+    public @Nullable String findAdmissionObstacle() {
         if (context.listMembers(Member::voter).size() == 1) {
             return null;
         }
@@ -113,9 +114,19 @@ public final class CheckService implements AutoCloseable {
                 .orElse(null);
     }
 
-    /** Returns whether a member may copy this node's tables, unless they are damaged. Blocks. */
-    public boolean isSnapshotSource() {
-        return damageMonitor.isSnapshotSource();
+    /** Returns the value of {@link ConditionFlag#LISTED_AS_UNCOMPARED}. Blocks. */
+    public boolean isListedAsUncompared() {
+        return damageMonitor.isListedAsUncompared();
+    }
+
+    @Override
+    public boolean isCatchUpPermitted() {
+        return damageMonitor.isCatchUpPermitted();
+    }
+
+    @Override
+    public void recordSnapshot(long appliedIndex) {
+        snapshotGuard.recordSnapshot(appliedIndex);
     }
 
     /** Returns this node's damage and, on the primary, the findings that need an operator. */
@@ -130,7 +141,7 @@ public final class CheckService implements AutoCloseable {
         }
         if (damageMonitor.isSuspendedAfterExternalOpen()) {
             alerts.add(new NodeStatus.Alert(
-                    "does not serve: " + ExternalOpenGuard.REASON,
+                    "does not serve: " + NodeEligibility.EXTERNAL_OPEN_REASON,
                     context.replica().getRoleState().primary() == null ? repairCommand : null));
         }
         if (damageMonitor.isComparisonRequired()

@@ -7,8 +7,12 @@ import io.quorate.cluster.admin.GroupEvent;
 import io.quorate.commit.CommitService;
 import io.quorate.node.check.RepairArbiter.Request;
 import io.quorate.node.check.RepairArbiter.Response;
+import io.quorate.node.eligibility.ConditionFlag;
+import io.quorate.node.eligibility.ConditionTracker;
 import io.quorate.node.replica.TableRepair;
 import io.quorate.replication.Member;
+import io.quorate.replication.Role;
+import io.quorate.replication.RoleState;
 import io.quorate.store.ReadView;
 import io.quorate.store.payload.StoreException;
 import java.time.Duration;
@@ -36,9 +40,10 @@ final class DamageMonitor {
     /** A node with more apply lag might not apply the choice of its copy before the switchover times out. */
     private static final Duration MAX_SOURCE_APPLY_LAG = Duration.ofSeconds(10);
 
-    private static final String PENDING_REASON = "it has not been compared with the copy that a group repair chose";
+    private static final Duration SWITCHOVER_TIMEOUT = Duration.ofSeconds(2);
 
     private final CheckContext context;
+    private final ConditionTracker conditions;
     private final TableRepair repair;
     private final QuarantineFiles files;
     private final RepairArbiter arbiter = new RepairArbiter(new LocalNode());
@@ -51,7 +56,6 @@ final class DamageMonitor {
     private volatile CheckState.@Nullable Reference pendingReference;
 
     private volatile boolean isComparisonRequired;
-    private volatile boolean isSuspensionDeferred;
 
     /** Confined to the thread of {@link #pollDamage}. */
     private Deadline outageDeadline = Deadline.after(OUTAGE_TIMEOUT);
@@ -59,9 +63,10 @@ final class DamageMonitor {
     /** Confined to the thread of {@link #pollReadErrors}. */
     private Deadline nextVerification = Deadline.after(Duration.ZERO);
 
-    /** Must precede the start of replication, so that a quarantined node never serves. */
+    /** The node serves nothing before this has read its markers. */
     DamageMonitor(CheckContext context, TableRepair repair, QuarantineFiles files, SnapshotMarker snapshotMarker) {
         this.context = context;
+        conditions = context.conditions();
         this.repair = repair;
         this.files = files;
         service = new PeerService<>(
@@ -80,23 +85,13 @@ final class DamageMonitor {
             }
             suspendService(saved);
         }
-        repair.setCatchUpCondition(this::isCatchUpPermitted);
         // The membership is not known yet, so the first poll decides whether a listing at the start stands.
         boolean isListedAtStart = readLocalState()
                 .filter(state -> state.isUncompared(context.getNodeName()))
                 .isPresent();
-        comparisonGuard = new PendingComparisonGuard(context.store(), isListedAtStart, this::isListed);
+        comparisonGuard = new PendingComparisonGuard(context.store(), conditions, isListedAtStart, this::isListed);
         externalOpenGuard = new ExternalOpenGuard(context, arbiter, snapshotMarker);
-        repair.setSuspensionCheck(this::findGuardReason);
-    }
-
-    private @Nullable String findGuardReason() {
-        if (comparisonGuard.isActive()
-                || (!isSuspensionDeferred
-                        && repair.isEpochClosed(context.commits().getWritableEpoch()))) {
-            return PENDING_REASON;
-        }
-        return externalOpenGuard.isActive() ? ExternalOpenGuard.REASON : null;
+        conditions.setFlag(ConditionFlag.MARKERS_UNREAD, false);
     }
 
     boolean isSuspendedAfterExternalOpen() {
@@ -182,7 +177,7 @@ final class DamageMonitor {
             throw OperationException.ofRefusal("cannot repair group %s, which has no primary, from node=%s: %s"
                     .formatted(context.group(), context.getNodeName(), current.reason()));
         }
-        repair.runWithoutSuspension(() -> {
+        conditions.runWithoutSuspension(() -> {
             selection.run();
             comparisonGuard.runPoll(this::updatePendingComparison);
             releaseReference();
@@ -192,18 +187,19 @@ final class DamageMonitor {
 
     /** Keeps the primary role during {@code selection}, which must choose another node and promote it. Blocks. */
     void runBeforeSuspension(Runnable selection) {
-        isSuspensionDeferred = true;
+        conditions.setFlag(ConditionFlag.SUSPENSION_DEFERRED, true);
         try {
             selection.run();
         } finally {
-            isSuspensionDeferred = false;
+            conditions.setFlag(ConditionFlag.SUSPENSION_DEFERRED, false);
             updatePendingComparison();
         }
     }
 
     /** Within {@link #runBeforeSuspension}: refuses clients from now on, and steps down when that method returns. */
     void closeEpoch() {
-        repair.closeEpoch(context.commits().getWritableEpoch());
+        long epoch = context.commits().getWritableEpoch();
+        conditions.updateCondition(condition -> condition.withClosedEpoch(epoch));
     }
 
     /** Suspends service until this node has applied {@code logIndex}, and then as the stored state requires. */
@@ -218,7 +214,7 @@ final class DamageMonitor {
         if (marker == null
                 && (isComparisonRequired() || externalOpenGuard.isActive())
                 && !isMajority(fetchVoterStatuses().keySet())) {
-            repair.runWithoutSuspension(() -> {
+            conditions.runWithoutSuspension(() -> {
                 recovery.run();
                 comparisonGuard.deactivate();
                 updatePendingComparison();
@@ -230,7 +226,7 @@ final class DamageMonitor {
     }
 
     /** A snapshot must not replace tables that may hold the only copy of some rows. Blocks. */
-    private boolean isCatchUpPermitted() {
+    boolean isCatchUpPermitted() {
         QuarantineFiles.Marker current = marker;
         if (current != null
                 && current.isDivergent()
@@ -246,14 +242,13 @@ final class DamageMonitor {
                 || arbiter.requestLease(RepairArbiter.NO_DIFFERENCE).isPresent();
     }
 
-    /** A peer must not copy tables that a repair may yet reject, because nothing would list that peer. Blocks. */
-    boolean isSnapshotSource() {
+    /** Returns the value of {@link ConditionFlag#LISTED_AS_UNCOMPARED}. Blocks. */
+    boolean isListedAsUncompared() {
         // A returning node has not applied the start of the repair yet.
-        return !externalOpenGuard.isActive()
-                && readLocalState()
+        return readLocalState()
                         .filter(state -> state.isUncompared(context.getNodeName()))
-                        .isEmpty()
-                && !arbiter.isUncomparedAtPrimary();
+                        .isPresent()
+                || arbiter.isUncomparedAtPrimary();
     }
 
     /** Suspends service while a repair from a chosen node has not covered this node. */
@@ -270,14 +265,25 @@ final class DamageMonitor {
     }
 
     private boolean isListed(CheckState state) {
-        return !isSuspensionDeferred && state.isSuspended(context.getNodeName(), context.listMembers(Member::voter));
+        return !conditions.getCondition().hasFlag(ConditionFlag.SUSPENSION_DEFERRED) && state.isSuspended(context.getNodeName(), context.listMembers(Member::voter));
     }
 
+    /** Call it without a marker. One update ends a quarantine and requires a comparison, so no read comes between. */
     private void updateService() {
-        if (isComparisonRequired) {
-            repair.suspendService(PENDING_REASON);
-        } else {
-            repair.resumeService();
+        boolean isRequired = isComparisonRequired;
+        if (isRequired) {
+            trySwitchover();
+        }
+        conditions.updateCondition(condition ->
+                condition.withQuarantineReason(null).withFlag(ConditionFlag.COMPARISON_REQUIRED, isRequired));
+    }
+
+    /** Precedes a suspension, which makes a node that is still the primary step down. Blocks. */
+    private void trySwitchover() {
+        RoleState state = context.replica().getRoleState();
+        if (state.role() == Role.PRIMARY) {
+            Deadline.after(SWITCHOVER_TIMEOUT)
+                    .waitUntil(context.replica().requestSwitchover(state.epoch(), null)::isDone, Duration.ofMillis(1));
         }
     }
 
@@ -355,7 +361,8 @@ final class DamageMonitor {
 
     private void suspendService(QuarantineFiles.Marker newMarker) {
         marker = newMarker;
-        repair.suspendService("it is quarantined until its tables are repaired: " + newMarker.reason());
+        trySwitchover();
+        conditions.updateCondition(condition -> condition.withQuarantineReason(newMarker.reason()));
     }
 
     private void endQuarantine() {
@@ -423,7 +430,7 @@ final class DamageMonitor {
             if (isCorrupt()) {
                 return "a table file is corrupt";
             }
-            return repair.isPromotionBlocked()
+            return conditions.getEligibility().promotion().isBlocked()
                             || context.replica().getApplyLag().compareTo(MAX_SOURCE_APPLY_LAG) > 0
                     ? "its apply or its build is delayed, or its disk is full or stalled"
                     : null;

@@ -1,6 +1,8 @@
 package io.quorate.node.check;
 
 import io.quorate.commit.CommitService;
+import io.quorate.node.eligibility.ConditionFlag;
+import io.quorate.node.eligibility.NodeEligibility;
 import io.quorate.replication.Member;
 import io.quorate.replication.NodeId;
 import java.time.Duration;
@@ -15,8 +17,6 @@ import org.slf4j.LoggerFactory;
 
 /** Is active from a start with tables that another program has opened, until a pass has compared them. Thread-safe. */
 final class ExternalOpenGuard {
-    static final String REASON = "another program has opened its tables, and they have not been compared since";
-
     private static final Logger LOG = LoggerFactory.getLogger(ExternalOpenGuard.class);
     private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(2);
     private static final long NO_INDEX = -1;
@@ -43,11 +43,11 @@ final class ExternalOpenGuard {
 
     private long initialLogIndex = NO_INDEX;
 
-    /** Must precede the start of replication. */
     ExternalOpenGuard(CheckContext context, RepairArbiter arbiter, SnapshotMarker snapshotMarker) {
         this.context = context;
         this.arbiter = arbiter;
         isUncompared = context.store().wasOpenedExternally();
+        context.conditions().setFlag(ConditionFlag.OPENED_EXTERNALLY, isUncompared);
         service = new PeerService<>(
                 context,
                 "external-open",
@@ -60,12 +60,16 @@ final class ExternalOpenGuard {
                         snapshotMarker.isUnconfirmed(),
                         context.store().isDamaged()));
         if (isUncompared) {
-            LOG.warn("this node does not serve: {}", REASON);
+            LOG.warn("this node does not serve: {}", NodeEligibility.EXTERNAL_OPEN_REASON);
         }
     }
 
     boolean isActive() {
-        return isUncompared && !isEveryVoterUncompared;
+        return context.conditions().getCondition().hasFlag(ConditionFlag.OPENED_EXTERNALLY);
+    }
+
+    private void publishFlag() {
+        context.conditions().setFlag(ConditionFlag.OPENED_EXTERNALLY, isUncompared && !isEveryVoterUncompared);
     }
 
     /** Requests a pass, and ends the guard after that pass, a snapshot or an operator's choice of this node. Blocks. */
@@ -82,6 +86,7 @@ final class ExternalOpenGuard {
             context.store().clearExternalOpen();
         }
         isUncompared = context.store().wasOpenedExternally();
+        publishFlag();
         if (!isUncompared) {
             return;
         }
@@ -93,6 +98,7 @@ final class ExternalOpenGuard {
             Set<String> voters = context.listMembers(Member::voter);
             isEveryVoterUncompared = !voters.isEmpty()
                     && selectNodes(fetchOrigins(voters), Response::uncompared).equals(voters);
+            publishFlag();
         }
     }
 

@@ -1,7 +1,8 @@
 package io.quorate.node.check;
 
+import io.quorate.node.eligibility.ConditionFlag;
+import io.quorate.node.eligibility.ConditionTracker;
 import io.quorate.store.Store;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,13 +17,15 @@ final class PendingComparisonGuard {
 
     private final Store store;
     private final Predicate<CheckState> isListed;
-    private final AtomicLong unpolledIndex;
+    private final ConditionTracker conditions;
+    private volatile long unpolledIndex = NO_INDEX;
 
     /** Must precede the start of apply. */
-    PendingComparisonGuard(Store store, boolean isListedAtStart, Predicate<CheckState> isListed) {
+    PendingComparisonGuard(Store store, ConditionTracker conditions, boolean isListedAtStart, Predicate<CheckState> isListed) {
         this.store = store;
         this.isListed = isListed;
-        unpolledIndex = new AtomicLong(isListedAtStart ? 0 : NO_INDEX);
+        this.conditions = conditions;
+        setUnpolledIndex(isListedAtStart ? 0 : NO_INDEX);
         store.getApplier().setCheckStateListener(this::recordState);
     }
 
@@ -38,26 +41,37 @@ final class PendingComparisonGuard {
     }
 
     /** Keeps the guard active until a poll that follows the apply of {@code logIndex}. */
-    void activateThrough(long logIndex) {
-        unpolledIndex.accumulateAndGet(logIndex, Math::max);
+    synchronized void activateThrough(long logIndex) {
+        setUnpolledIndex(Math.max(unpolledIndex, logIndex));
     }
 
     /** After a recovery, whose log may end before the index of {@link #activateThrough}. */
     void deactivate() {
-        unpolledIndex.set(NO_INDEX);
+        setUnpolledIndex(NO_INDEX);
     }
 
     boolean isActive() {
-        return unpolledIndex.get() != NO_INDEX;
+        return conditions.getCondition().hasFlag(ConditionFlag.COMPARISON_UNPOLLED);
     }
 
     /** {@code poll} must read the stored state and suspend service if that lists this node. */
     void runPoll(Runnable poll) {
-        long index = unpolledIndex.get();
+        long index = unpolledIndex;
         boolean isStored = store.getAppliedIndex() >= index;
         poll.run();
         if (isStored) {
-            unpolledIndex.compareAndSet(index, NO_INDEX);
+            deactivateIfUnchanged(index);
         }
+    }
+
+    private synchronized void deactivateIfUnchanged(long expectedIndex) {
+        if (unpolledIndex == expectedIndex) {
+            deactivate();
+        }
+    }
+
+    private synchronized void setUnpolledIndex(long index) {
+        unpolledIndex = index;
+        conditions.setFlag(ConditionFlag.COMPARISON_UNPOLLED, index != NO_INDEX);
     }
 }

@@ -5,10 +5,8 @@ import io.quorate.base.OperationException;
 import io.quorate.cluster.admin.check.CheckApi;
 import io.quorate.cluster.admin.check.CheckPass;
 import io.quorate.cluster.admin.check.ScanPosition;
-import io.quorate.node.replica.TableRepair;
+import io.quorate.node.eligibility.ConditionFlag;
 import io.quorate.replication.NodeId;
-import io.quorate.replication.Role;
-import io.quorate.replication.RoleState;
 import io.quorate.store.GroupVersion;
 import java.time.Duration;
 import java.util.List;
@@ -38,7 +36,6 @@ final class SnapshotGuard {
     record Response(@Nullable List<ScanPosition> remaining, List<CheckApi.RangeResult> ranges, boolean idle) {}
 
     private final CheckContext context;
-    private final TableRepair repair;
     private final CheckRunner runner;
     private final SnapshotMarker marker;
     private final Runnable passRequester;
@@ -47,15 +44,13 @@ final class SnapshotGuard {
     /** The snapshots since the last comparison. */
     private final AtomicLong uncomparedCount = new AtomicLong();
 
-    /** Must precede the start of replication. {@code passRequester} runs on the primary after an unfinished comparison. */
+    /** {@code passRequester} runs on the primary after an unfinished comparison. */
     SnapshotGuard(
             CheckContext context,
-            TableRepair repair,
             CheckRunner runner,
             SnapshotMarker marker,
             Runnable passRequester) {
         this.context = context;
-        this.repair = repair;
         this.runner = runner;
         this.marker = marker;
         this.passRequester = passRequester;
@@ -66,21 +61,13 @@ final class SnapshotGuard {
                 Response.class,
                 Thread::startVirtualThread,
                 (peer, request) -> answerRequest(peer.name(), request));
-        repair.setSnapshotGuard(this::recordSnapshot, this::findReadObstacle);
     }
 
-    private synchronized void recordSnapshot(long appliedIndex) {
+    /** Call it before the snapshot replaces the tables. */
+    synchronized void recordSnapshot(long appliedIndex) {
         marker.writeMarker(appliedIndex);
         uncomparedCount.incrementAndGet();
-    }
-
-    /** A comparison needs a primary, and a group without one needs every replica for its reads. */
-    private @Nullable String findReadObstacle() {
-        if (uncomparedCount.get() == 0) {
-            return null;
-        }
-        RoleState state = context.replica().getRoleState();
-        return state.role() == Role.REPLICA && state.primary() != null ? REASON : null;
+        context.conditions().setFlag(ConditionFlag.SNAPSHOT_UNCOMPARED, true);
     }
 
     /** Call it periodically, from one thread. Blocks. */
@@ -91,7 +78,7 @@ final class SnapshotGuard {
             if (snapshotIndex != SnapshotMarker.NO_INDEX && isCoveredByPass(snapshotIndex)) {
                 finishComparison(count, true);
             }
-        } else if (repair.isCaughtUp() && !context.replica().isSnapshotPending()) {
+        } else if (!context.conditions().getCondition().hasFlag(ConditionFlag.NOT_CAUGHT_UP) && !context.replica().isSnapshotPending()) {
             boolean isConfirmed = false;
             try {
                 isConfirmed = context.store().getGroupVersion().isAtLeast(GroupVersion.V4)
@@ -109,8 +96,11 @@ final class SnapshotGuard {
 
     /** Does nothing if another snapshot has been installed since {@code uncomparedCount} was {@code expectedCount}. */
     private synchronized void finishComparison(long expectedCount, boolean isConfirmed) {
-        if (uncomparedCount.compareAndSet(expectedCount, 0) && isConfirmed) {
-            marker.deleteMarker();
+        if (uncomparedCount.compareAndSet(expectedCount, 0)) {
+            context.conditions().setFlag(ConditionFlag.SNAPSHOT_UNCOMPARED, false);
+            if (isConfirmed) {
+                marker.deleteMarker();
+            }
         }
     }
 

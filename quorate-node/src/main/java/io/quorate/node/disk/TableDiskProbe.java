@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
  * Detects that the disk of the tables no longer answers reads. Statements then wait before they reach the log, so no
  * commit, fsync or apply stalls. One thread reads; {@link #isStalled} is thread-safe.
  */
-final class TableDiskProbe {
+public final class TableDiskProbe {
     private static final Logger LOG = LoggerFactory.getLogger(TableDiskProbe.class);
     private static final Duration STALL_TIMEOUT = Duration.ofSeconds(4);
 
@@ -23,7 +23,7 @@ final class TableDiskProbe {
     private @Nullable FileAccess access;
     private volatile @Nullable Long readStartNanos;
 
-    TableDiskProbe(Store store) {
+    public TableDiskProbe(Store store) {
         this.store = store;
     }
 
@@ -46,7 +46,7 @@ final class TableDiskProbe {
         }
     }
 
-    boolean isStalled() {
+    public boolean isStalled() {
         Long startNanos = readStartNanos;
         return startNanos != null && System.nanoTime() - startNanos > STALL_TIMEOUT.toNanos();
     }

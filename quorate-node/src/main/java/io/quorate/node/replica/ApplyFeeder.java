@@ -3,7 +3,6 @@ package io.quorate.node.replica;
 import io.quorate.log.EntryLists;
 import io.quorate.replication.LogEntry;
 import io.quorate.replication.LogStorage;
-import io.quorate.replication.Readiness;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -66,9 +65,9 @@ final class ApplyFeeder {
         return queuedIndex < commitIndex;
     }
 
-    /** Returns {@code readiness}, unless committed entries wait because the apply queue is full. */
-    Readiness limitReadiness(Readiness readiness) {
-        return hasUnqueuedEntries() && apply.getQueuedBytes() >= MAX_QUEUED_BYTES ? Readiness.DEPRIORITIZED : readiness;
+    /** Returns whether committed entries wait because the apply queue is full. */
+    boolean isQueueFull() {
+        return hasUnqueuedEntries() && apply.getQueuedBytes() >= MAX_QUEUED_BYTES;
     }
 
     void advanceCommitIndex(long index) {

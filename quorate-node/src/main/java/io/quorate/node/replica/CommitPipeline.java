@@ -21,7 +21,6 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import org.jctools.queues.MpscUnboundedArrayQueue;
 import org.jspecify.annotations.Nullable;
@@ -90,7 +89,6 @@ final class CommitPipeline implements CommitService {
     private boolean isPrimary;
     private boolean isDraining;
     private long stepDownNanos;
-    private volatile LongPredicate isEpochClosed = _ -> false;
     private @Nullable Future<?> holdTimer;
 
     CommitPipeline(
@@ -165,7 +163,7 @@ final class CommitPipeline implements CommitService {
     }
 
     private String describeRefusalOfPrimary(long epoch) {
-        if (isEpochClosed.test(epoch)) {
+        if (state.isEpochClosed(epoch)) {
             return "a group repair has chosen another node; retry on the new primary";
         }
         Membership membership = state.getMembership();
@@ -187,17 +185,9 @@ final class CommitPipeline implements CommitService {
 
     @Override
     public void checkReadable() {
-        String exclusionReason = state.getExclusionReason();
-        if (exclusionReason != null) {
-            throw new SqlException(
-                    ErrorCode.WRITE_REFUSED,
-                    "Node %s serves no reads: %s".formatted(state.getNodeId(), exclusionReason));
-        }
-        if (!state.isServingReads()) {
-            throw new SqlException(
-                    ErrorCode.WRITE_REFUSED,
-                    "Node %s serves no reads until it has caught up with a primary after its start, an absence or 30 s of lag; use another node"
-                            .formatted(state.getNodeId()));
+        String refusal = state.findReadRefusal();
+        if (refusal != null) {
+            throw new SqlException(ErrorCode.WRITE_REFUSED, "Node %s %s".formatted(state.getNodeId(), refusal));
         }
     }
 
@@ -284,11 +274,6 @@ final class CommitPipeline implements CommitService {
         isLogBacklogFull = check;
     }
 
-    /** Reads and writes of an epoch for which {@code check} holds are refused, as if the epoch had ended. */
-    void setClosedEpochCheck(LongPredicate check) {
-        isEpochClosed = check;
-    }
-
     /** A write of an epoch that has ended is refused at once. */
     private boolean mustDefer(Request write) {
         return isLogBacklogFull.getAsBoolean() && write.epoch() == getWritableEpoch();
@@ -310,7 +295,7 @@ final class CommitPipeline implements CommitService {
 
     private void submitRequest(Request request, long nowNanos) {
         byte[] payload = request.payload();
-        if (isEpochClosed.test(request.epoch()) || (payload != null && needsMoreMembers(payload))) {
+        if (state.isEpochClosed(request.epoch()) || (payload != null && needsMoreMembers(payload))) {
             request.callback().complete(createWriteRefusal());
             return;
         }

@@ -20,7 +20,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +33,6 @@ final class ReplicaHandle implements Replica, FaultInjection {
     private final PeerTransport transport;
     private final ReplicationDriver.Dependencies dependencies;
     private volatile long applyDelayNanos;
-    private volatile Supplier<@Nullable String> admissionCheck = () -> null;
 
     ReplicaHandle(
             ReplicationProtocol protocol,
@@ -73,7 +71,7 @@ final class ReplicaHandle implements Replica, FaultInjection {
 
     @Override
     public boolean isDiskStalled() {
-        return state.isDiskStalled();
+        return dependencies.isDiskStalled().getAsBoolean();
     }
 
     @Override
@@ -131,15 +129,11 @@ final class ReplicaHandle implements Replica, FaultInjection {
                 !getMembership().isVoter(change.id());
             case MembershipChange.Remove _ -> false;
         };
-        String obstacle = isAdmission ? admissionCheck.get() : null;
+        String obstacle = isAdmission ? dependencies.admissionCheck().get() : null;
         return obstacle == null
                 ? callProtocol(callback -> protocol.changeMembership(change, callback))
                 : CompletableFuture.completedFuture(
                         OperationResult.ofRefusal("cannot add node %s: %s".formatted(change.id(), obstacle)));
-    }
-
-    void setAdmissionCheck(Supplier<@Nullable String> check) {
-        admissionCheck = check;
     }
 
     @Override

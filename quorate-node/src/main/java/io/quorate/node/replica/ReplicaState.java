@@ -1,5 +1,8 @@
 package io.quorate.node.replica;
 
+import io.quorate.node.eligibility.ConditionFlag;
+import io.quorate.node.eligibility.ConditionTracker;
+import io.quorate.node.eligibility.NodeEligibility;
 import io.quorate.replication.Membership;
 import io.quorate.replication.NodeId;
 import io.quorate.replication.Role;
@@ -7,26 +10,23 @@ import io.quorate.replication.RoleState;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The state that the replication thread publishes to all other threads. */
 final class ReplicaState {
     private final NodeId nodeId;
+    private final ConditionTracker conditions;
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
-    private volatile RoleState roleState;
     private volatile Membership membership = Membership.EMPTY;
-    private volatile boolean caughtUp;
     private volatile long readDeadlineNanos = System.nanoTime() + Long.MAX_VALUE / 2;
-    private volatile @Nullable String exclusionReason;
-    private volatile @Nullable String suspensionReason;
-    private volatile Supplier<@Nullable String> suspensionCheck = () -> null;
-    private volatile BooleanSupplier diskStallCheck = () -> false;
 
-    ReplicaState(NodeId nodeId, long epoch) {
+    /** The read refusal at the last call of the listeners. Confined to the replication thread. */
+    private @Nullable String notifiedReadRefusal;
+
+    ReplicaState(NodeId nodeId, long epoch, ConditionTracker conditions) {
         this.nodeId = nodeId;
-        roleState = new RoleState(Role.REPLICA, epoch, null);
+        this.conditions = conditions;
+        conditions.updateCondition(condition -> condition.withRoleState(new RoleState(Role.REPLICA, epoch, null)));
     }
 
     NodeId getNodeId() {
@@ -34,42 +34,40 @@ final class ReplicaState {
     }
 
     RoleState getRoleState() {
-        return roleState;
+        return conditions.getCondition().roleState();
     }
 
     Membership getMembership() {
         return membership;
     }
 
+    /** Reads and writes of a closed epoch are refused, as if it had ended. */
+    boolean isEpochClosed(long epoch) {
+        return conditions.getCondition().isEpochClosed(epoch);
+    }
+
     /** Returns the last decision of the {@link ReadGate}. */
     boolean isCaughtUp() {
-        return caughtUp;
+        return !conditions.getCondition().hasFlag(ConditionFlag.NOT_CAUGHT_UP);
     }
 
     boolean isServingReads() {
-        return caughtUp && System.nanoTime() - readDeadlineNanos < 0 && getExclusionReason() == null;
+        return conditions.getEligibility().servesReads() && !isReadDeadlineExpired();
     }
 
+    /** Returns {@link NodeEligibility#readRefusal}, for which an expired read deadline counts as not caught up. */
     @Nullable
-    String getExclusionReason() {
-        String reason = exclusionReason;
-        if (reason == null) {
-            reason = suspensionReason;
-        }
-        return reason == null ? suspensionCheck.get() : reason;
+    String findReadRefusal() {
+        String refusal = conditions.getEligibility().readRefusal();
+        return refusal == null && isReadDeadlineExpired()
+                ? NodeEligibility.evaluate(conditions.getCondition().withFlag(ConditionFlag.NOT_CAUGHT_UP, true))
+                        .readRefusal()
+                : refusal;
     }
 
-    /** Reads are refused as soon as {@code check} returns a reason, before the replication thread publishes it. */
-    void setSuspensionCheck(Supplier<@Nullable String> check) {
-        suspensionCheck = check;
-    }
-
-    boolean isDiskStalled() {
-        return diskStallCheck.getAsBoolean();
-    }
-
-    void setDiskStallCheck(BooleanSupplier check) {
-        diskStallCheck = check;
+    /** Call it after reading the eligibility, because the deadline is published before the node counts as caught up. */
+    private boolean isReadDeadlineExpired() {
+        return System.nanoTime() - readDeadlineNanos >= 0;
     }
 
     void addListener(Runnable listener) {
@@ -77,25 +75,18 @@ final class ReplicaState {
     }
 
     void publishRoleState(RoleState state) {
-        roleState = state;
-        listeners.forEach(Runnable::run);
+        conditions.updateCondition(condition -> condition.withRoleState(state));
+        notifyListeners();
     }
 
     void publishMembership(Membership newMembership) {
         membership = newMembership;
-        listeners.forEach(Runnable::run);
+        notifyListeners();
     }
 
     void publishExclusion(@Nullable String reason) {
-        exclusionReason = reason;
-        listeners.forEach(Runnable::run);
-    }
-
-    void publishSuspension(@Nullable String reason) {
-        if (!Objects.equals(reason, suspensionReason)) {
-            suspensionReason = reason;
-            listeners.forEach(Runnable::run);
-        }
+        conditions.updateCondition(condition -> condition.withExclusionReason(reason));
+        notifyListeners();
     }
 
     /** Reads are refused from {@code deadlineNanos}, even if the replication thread has not run since. */
@@ -104,7 +95,19 @@ final class ReplicaState {
     }
 
     void publishCaughtUp(boolean isCaughtUp) {
-        caughtUp = isCaughtUp;
+        conditions.setFlag(ConditionFlag.NOT_CAUGHT_UP, !isCaughtUp);
+        notifyListeners();
+    }
+
+    /** Calls the listeners if another thread has changed the read refusal. */
+    void pollReadRefusal() {
+        if (!Objects.equals(conditions.getEligibility().readRefusal(), notifiedReadRefusal)) {
+            notifyListeners();
+        }
+    }
+
+    private void notifyListeners() {
+        notifiedReadRefusal = conditions.getEligibility().readRefusal();
         listeners.forEach(Runnable::run);
     }
 }

@@ -8,6 +8,9 @@ import io.quorate.log.CommittedLogReader;
 import io.quorate.log.DurableLog;
 import io.quorate.log.LogFiles;
 import io.quorate.log.LogListener;
+import io.quorate.node.eligibility.ConditionFlag;
+import io.quorate.node.eligibility.ConditionTracker;
+import io.quorate.node.eligibility.NodeEligibility;
 import io.quorate.node.peer.PeerListener;
 import io.quorate.node.peer.PeerMessenger;
 import io.quorate.node.peer.PeerNetwork;
@@ -40,15 +43,23 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Connects the I/O-free protocol to the log, the peers and the apply thread. Its state is confined to the replication
  * thread.
  */
 public final class ReplicationDriver implements AutoCloseable {
-    /** The components that a driver uses and does not own. {@code failureHandler} stops the node. */
+    /**
+     * The components that a driver uses and does not own.
+     *
+     * @param admissionCheck returns why the group accepts no new member and no new vote, or null
+     * @param failureHandler stops the node
+     */
     public record Dependencies(
             LogFiles logFiles,
             Store store,
@@ -56,11 +67,25 @@ public final class ReplicationDriver implements AutoCloseable {
             ApplyLoop applyLoop,
             SnapshotInstaller snapshots,
             EventHistory events,
+            ConditionTracker conditions,
+            BooleanSupplier isDiskStalled,
+            BooleanSupplier isWarmingUp,
+            Supplier<@Nullable String> admissionCheck,
             LongConsumer syncLatencyRecorder,
             LongConsumer commitLatencyRecorder,
             Consumer<Throwable> failureHandler) {}
 
+    private static final Logger LOG = LoggerFactory.getLogger(ReplicationDriver.class);
     private static final Duration REPAIR_TIMEOUT = Duration.ofSeconds(30);
+
+    /** The flags that {@link #pollReadiness} samples. */
+    private static final int POLLED_FLAGS = ConditionFlag.LOG_WAITING_FOR_SPACE.getMask()
+            | ConditionFlag.DISK_STALLED.getMask()
+            | ConditionFlag.WRITES_STAGED.getMask()
+            | ConditionFlag.APPLY_STOPPED.getMask()
+            | ConditionFlag.APPLY_BLOCKED.getMask()
+            | ConditionFlag.APPLY_QUEUE_FULL.getMask()
+            | ConditionFlag.WARMING_UP.getMask();
 
     private final Store store;
     private final ApplyLoop applyLoop;
@@ -77,16 +102,18 @@ public final class ReplicationDriver implements AutoCloseable {
     private final CommitPipeline commits;
     private final ReplicaHandle handle;
     private final TableRepair tableRepair;
+    private final ConditionTracker conditions;
+    private final BooleanSupplier isDiskStalled;
+    private final BooleanSupplier isWarmingUp;
     private final ReadGate readGate = new ReadGate(System.nanoTime());
     private long snapshotIndex;
+    private Readiness readiness = Readiness.READY;
     /** Confined to the thread of {@link #maintainStorage}. */
     private Deadline repairDeadline = Deadline.after(REPAIR_TIMEOUT);
 
     private BooleanSupplier isMemoryUsageHigh = () -> false;
     private BooleanSupplier areWorkersSaturated = () -> false;
     private BooleanSupplier hasTableHolds = () -> false;
-    private volatile BooleanSupplier isWarmingUp = () -> false;
-    private volatile Participation participation = Participation.NORMAL;
     /** While false, the apply thread does not wake this one, and the next poll reads the applied index. */
     private volatile boolean awaitingApply;
 
@@ -95,10 +122,13 @@ public final class ReplicationDriver implements AutoCloseable {
         RecoveredState recovered = dependencies.logFiles().getRecoveredState();
         store = dependencies.store();
         applyLoop = dependencies.applyLoop();
+        conditions = dependencies.conditions();
+        isDiskStalled = dependencies.isDiskStalled();
+        isWarmingUp = dependencies.isWarmingUp();
 
         executor = new ReplicationExecutor(
                 dependencies.network().getEventLoop(), this::pollProtocol, dependencies.failureHandler());
-        state = new ReplicaState(id, recovered.state().epoch());
+        state = new ReplicaState(id, recovered.state().epoch(), conditions);
         log = new DurableLog(dependencies.logFiles(), executor, new DiskInputs(), dependencies.syncLatencyRecorder());
         transport = new PeerTransport(dependencies.network(), new PeerInputs());
         replies = new CommitReplies(applyLoop, dependencies.commitLatencyRecorder());
@@ -111,9 +141,7 @@ public final class ReplicationDriver implements AutoCloseable {
         commits = new CommitPipeline(protocol, executor, state, feeder, replies, System::nanoTime, commitClock);
         commits.setLogBacklogCheck(log::isBacklogFull);
         handle = new ReplicaHandle(protocol, executor, state, feeder, transport, dependencies);
-        tableRepair = new TableRepair(dependencies.store(), dependencies.snapshots(), handle, state);
-        commits.setClosedEpochCheck(tableRepair::isEpochClosed);
-        state.setSuspensionCheck(tableRepair::getReadRefusalReason);
+        tableRepair = new TableRepair(dependencies.store(), dependencies.snapshots(), handle);
         retention = new LogRetention(
                 log,
                 dependencies.logFiles(),
@@ -141,16 +169,6 @@ public final class ReplicationDriver implements AutoCloseable {
             }
         });
         executor.start();
-    }
-
-    /** While {@code check} holds, a failover prefers other nodes. */
-    public void setWarmUpCheck(BooleanSupplier check) {
-        isWarmingUp = check;
-    }
-
-    /** While {@code check} holds, the node cannot be primary, and routers send it no reads. */
-    public void setDiskStallCheck(BooleanSupplier check) {
-        state.setDiskStallCheck(check);
     }
 
     public Replica getReplica() {
@@ -193,9 +211,13 @@ public final class ReplicationDriver implements AutoCloseable {
     /** The next {@link #maintainStorage} trims the log. */
     public void followDiskDecision(DiskDecision decision) {
         retention.setTrimIndex(decision.trimIndex());
-        if (participation != decision.participation()) {
-            participation = decision.participation();
-            executor.execute(() -> state.publishSuspension(findSuspensionReason()));
+        Participation participation = decision.participation();
+        boolean hasChanged = conditions.setFlags(
+                ConditionFlag.DISK_EXHAUSTED.getMask() | ConditionFlag.DISK_LOW.getMask(),
+                ConditionFlag.DISK_EXHAUSTED.getMaskIf(participation == Participation.SUSPENDED)
+                        | ConditionFlag.DISK_LOW.getMaskIf(participation == Participation.REPLICA_ONLY));
+        if (hasChanged) {
+            executor.execute(state::pollReadRefusal);
         }
     }
 
@@ -235,8 +257,8 @@ public final class ReplicationDriver implements AutoCloseable {
         protocol.onApplied(appliedIndex);
         protocol.onApplyProgress(applyLoop.getPartCount());
         log.setAppliedIndex(appliedIndex);
-        state.publishSuspension(findSuspensionReason());
-        protocol.setReadiness(findReadiness());
+        state.pollReadRefusal();
+        pollReadiness();
         protocol.setLongPauseExpected(isMemoryUsageHigh.getAsBoolean()
                 || (areWorkersSaturated.getAsBoolean() && executor.hasStalledRecently()));
         int delayMillis = protocol.poll(TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
@@ -285,31 +307,23 @@ public final class ReplicationDriver implements AutoCloseable {
         }
     }
 
-    private @Nullable String findSuspensionReason() {
-        return participation == Participation.SUSPENDED
-                ? "its disk is full, so it receives no writes; use another node"
-                : tableRepair.getReadRefusalReason();
-    }
-
     /** Call it after reading the applied index, which the protocol must not take for servable while writes are staged. */
-    private Readiness findReadiness() {
-        Readiness readiness = findReadinessWithoutSuspension();
-        tableRepair.setPromotionBlocked(readiness == Readiness.DELAYED || readiness == Readiness.UNABLE);
-        return tableRepair.limitReadiness(readiness);
-    }
-
-    private Readiness findReadinessWithoutSuspension() {
-        if (log.isDiskFull()
-                || state.isDiskStalled()
-                || store.hasStagedWrites()
-                || store.isApplyStopped()
-                || participation == Participation.SUSPENDED) {
-            return Readiness.UNABLE;
+    private void pollReadiness() {
+        conditions.setFlags(
+                POLLED_FLAGS,
+                ConditionFlag.LOG_WAITING_FOR_SPACE.getMaskIf(log.isDiskFull())
+                        | ConditionFlag.DISK_STALLED.getMaskIf(isDiskStalled.getAsBoolean())
+                        | ConditionFlag.WRITES_STAGED.getMaskIf(store.hasStagedWrites())
+                        | ConditionFlag.APPLY_STOPPED.getMaskIf(store.isApplyStopped())
+                        | ConditionFlag.APPLY_BLOCKED.getMaskIf(applyLoop.isBlocked() || tableRepair.isApplyPaused())
+                        | ConditionFlag.APPLY_QUEUE_FULL.getMaskIf(feeder.isQueueFull())
+                        | ConditionFlag.WARMING_UP.getMaskIf(isWarmingUp.getAsBoolean()));
+        NodeEligibility.Promotion promotion = conditions.getEligibility().promotion();
+        if (promotion.readiness() != readiness) {
+            readiness = promotion.readiness();
+            LOG.debug("the readiness has changed: readiness={}, reason={}", readiness, promotion.reason());
         }
-        if (participation == Participation.REPLICA_ONLY || applyLoop.isBlocked() || tableRepair.isApplyPaused()) {
-            return Readiness.DELAYED;
-        }
-        return feeder.limitReadiness(isWarmingUp.getAsBoolean() ? Readiness.WARMING_UP : Readiness.READY);
+        protocol.setReadiness(readiness);
     }
 
     /** Ends the replication thread, which closes every peer connection, and the log's threads. */

@@ -23,7 +23,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -43,11 +42,21 @@ public final class SnapshotInstaller implements AutoCloseable {
     /** How long after a start an interrupted transfer is kept for a request that continues it. */
     private static final Duration RESUME_TIMEOUT = Duration.ofMinutes(2);
 
+    /** Protects the tables that a snapshot would replace. Its methods may block. */
+    public interface Guard {
+        /** Returns whether a requested snapshot may replace the tables now. Repairs do not ask. */
+        boolean isCatchUpPermitted();
+
+        /** Gets the applied index of each snapshot before it replaces the tables. */
+        void recordSnapshot(long appliedIndex);
+    }
+
     private record Requirement(long minimumIndex, Supplier<List<NodeId>> sources) {}
 
     private final TransferContext context;
     private final Store store;
     private final IncomingDirectory directory;
+    private final Supplier<Guard> guard;
     private final Function<PreparedSnapshot, CompletableFuture<Boolean>> installer;
     private final Supplier<CompletableFuture<Boolean>> tableDiscarder;
     private final ScheduledThreadPoolExecutor executor = new ScheduledThreadPoolExecutor(
@@ -55,8 +64,6 @@ public final class SnapshotInstaller implements AutoCloseable {
     private final Map<NodeId, String> lastErrors = new HashMap<>();
     private long lastProgressNanos = System.nanoTime();
     private volatile Requirement requirement = new Requirement(0, List::of);
-    private volatile BooleanSupplier isCatchUpPermitted = () -> true;
-    private volatile LongConsumer installListener = _ -> {};
     private volatile boolean isWithheld;
     private @Nullable Future<?> permissionRetry;
     private volatile boolean isAttemptRunning;
@@ -66,15 +73,18 @@ public final class SnapshotInstaller implements AutoCloseable {
     /**
      * Downloads into {@code directory}, which must be on the store's file system.
      *
+     * @param guard blocks until the guard exists
      * @param tableDiscarder deletes the tables if only a snapshot can continue them, and completes with whether it did
      */
     public SnapshotInstaller(
             TransferContext context,
             Path directory,
+            Supplier<Guard> guard,
             Function<PreparedSnapshot, CompletableFuture<Boolean>> installer,
             Supplier<CompletableFuture<Boolean>> tableDiscarder) {
         this.context = context;
         this.directory = new IncomingDirectory(directory);
+        this.guard = guard;
         this.installer = installer;
         this.tableDiscarder = tableDiscarder;
         store = context.store();
@@ -89,17 +99,7 @@ public final class SnapshotInstaller implements AutoCloseable {
         return isAttemptRunning || !isFinished();
     }
 
-    /** A requested snapshot replaces the tables only while {@code condition}, which may block, is true. Repairs ignore it. */
-    public void setCatchUpCondition(BooleanSupplier condition) {
-        isCatchUpPermitted = condition;
-    }
-
-    /** {@code listener} gets the applied index of each snapshot before it replaces the tables. It may block. */
-    public void setInstallListener(LongConsumer listener) {
-        installListener = listener;
-    }
-
-    /** Returns whether a requested snapshot waits for the {@linkplain #setCatchUpCondition condition}. */
+    /** Returns whether a requested snapshot waits for {@link Guard#isCatchUpPermitted}. */
     public boolean isSnapshotWithheld() {
         return isWithheld && !isFinished();
     }
@@ -156,7 +156,7 @@ public final class SnapshotInstaller implements AutoCloseable {
             permissionRetry.cancel(false);
         }
         while (!isFinished()) {
-            isWithheld = !isCatchUpPermitted.getAsBoolean();
+            isWithheld = !guard.get().isCatchUpPermitted();
             if (isWithheld) {
                 // Frees the thread for a repair.
                 permissionRetry = executor.schedule(
@@ -168,7 +168,7 @@ public final class SnapshotInstaller implements AutoCloseable {
             Stream<NodeId> eligibleSources = sources.stream()
                     .filter(source -> orderSources(sources, getStalledMillis()).contains(source));
             if (!tryInstallFromAny(
-                    eligibleSources, () -> requirement.minimumIndex(), this::isFinished, isCatchUpPermitted)) {
+                    eligibleSources, () -> requirement.minimumIndex(), this::isFinished, guard.get()::isCatchUpPermitted)) {
                 LockSupport.parkNanos(RETRY_INTERVAL.toNanos());
                 waitForSpace();
             }
@@ -195,7 +195,7 @@ public final class SnapshotInstaller implements AutoCloseable {
             lastErrors.keySet().forEach(this::releaseCheckpoint);
         }
         Deadline deadline = Deadline.after(SPACE_RETRY_INTERVAL);
-        while (lacksSpace() && !isFinished() && !deadline.isExpired() && isCatchUpPermitted.getAsBoolean()) {
+        while (lacksSpace() && !isFinished() && !deadline.isExpired() && guard.get().isCatchUpPermitted()) {
             deadline.sleepAtMost(RETRY_INTERVAL);
             lastProgressNanos = System.nanoTime();
         }
@@ -252,7 +252,7 @@ public final class SnapshotInstaller implements AutoCloseable {
             if (!isPermitted.getAsBoolean()) {
                 return true;
             }
-            installListener.accept(snapshot.getAppliedIndex());
+            guard.get().recordSnapshot(snapshot.getAppliedIndex());
             if (installer.apply(snapshot).join()) {
                 LOG.info("installed a snapshot: source={}, applied index={}", source, snapshot.getAppliedIndex());
             }

@@ -2,6 +2,10 @@ package io.quorate.node.snapshot;
 
 import io.quorate.base.Deadline;
 import io.quorate.base.OperationException;
+import io.quorate.node.eligibility.ConditionFlag;
+import io.quorate.node.eligibility.ConditionTracker;
+import io.quorate.node.eligibility.NodeCondition;
+import io.quorate.node.eligibility.NodeEligibility;
 import io.quorate.node.snapshot.SnapshotMessage.Acknowledge;
 import io.quorate.node.snapshot.SnapshotMessage.Chunk;
 import io.quorate.node.snapshot.SnapshotMessage.Manifest;
@@ -68,20 +72,24 @@ public final class SnapshotServer implements AutoCloseable {
     private final Store store;
     private final Path directory;
     private final Consumer<Path> buildExporter;
+    private final ConditionTracker conditions;
+    private final BooleanSupplier isListedAsUncompared;
     private final ScheduledThreadPoolExecutor executor = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().name("snapshot-server").daemon().factory());
     private final Map<NodeId, OpenSnapshot> snapshots = new HashMap<>();
-    private volatile BooleanSupplier isSource = () -> true;
 
     /**
      * Keeps checkpoints under {@code directory}, which must be on the store's file system.
      *
      * @param buildExporter creates a checkpoint that also holds the files of this node's builds
+     * @param isListedAsUncompared samples {@link ConditionFlag#LISTED_AS_UNCOMPARED}, and may block
      */
-    public SnapshotServer(TransferContext context, Path directory, Consumer<Path> buildExporter) throws IOException {
+    public SnapshotServer(TransferContext context, Path directory, Consumer<Path> buildExporter, ConditionTracker conditions, BooleanSupplier isListedAsUncompared) throws IOException {
         this.context = context;
         this.directory = directory;
         this.buildExporter = buildExporter;
+        this.conditions = conditions;
+        this.isListedAsUncompared = isListedAsUncompared;
         store = context.store();
         executor.setRemoveOnCancelPolicy(true);
         executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
@@ -98,11 +106,6 @@ public final class SnapshotServer implements AutoCloseable {
                         SnapshotMessage.SERVICE,
                         executor,
                         (peer, request) -> answerEncodedRequest(peer, request, true));
-    }
-
-    /** A member can start or resume a transfer only while {@code condition}, which may block, is true. Thread-safe. */
-    public void setSourceCondition(BooleanSupplier condition) {
-        isSource = condition;
     }
 
     /** Answers a request that arrived outside the peer network. Thread-safe. */
@@ -157,12 +160,11 @@ public final class SnapshotServer implements AutoCloseable {
 
     private SnapshotMessage answerRequest(NodeId peer, SnapshotMessage request, boolean isMember) {
         try {
+            String refusal = findRefusal(request, isMember);
+            if (refusal != null) {
+                throw new IOException(refusal);
+            }
             return switch (request) {
-                case Open _, Read _
-                when store.isDamaged() -> throw new IOException("the tables of the node are damaged");
-                case Open _
-                when isMember && !isSource.getAsBoolean() ->
-                    throw new IOException("the node has not been compared with the copy that a group repair chose");
                 case Open open -> openSnapshot(peer, open, isMember);
                 case Read read -> readChunk(peer, read);
                 case Acknowledge acknowledge -> releaseFile(peer, acknowledge);
@@ -176,6 +178,28 @@ public final class SnapshotServer implements AutoCloseable {
             releaseSnapshot(peer);
             return new Unavailable(OperationException.describeCause(e));
         }
+    }
+
+    private @Nullable String findRefusal(SnapshotMessage request, boolean isMember) {
+        return switch (request) {
+            case Open _ when isMember -> {
+                // The listing may take a request to the primary, so it is sampled only if nothing else refuses.
+                String refusal = evaluateCopying(false).memberRefusal();
+                yield refusal != null ? refusal : evaluateCopying(isListedAsUncompared.getAsBoolean()).memberRefusal();
+            }
+            case Open _, Read _ -> evaluateCopying(false).transferRefusal();
+            default -> null;
+        };
+    }
+
+    /** Samples the store, which reports no changes to the tracker. */
+    private NodeEligibility.Copying evaluateCopying(boolean isListed) {
+        NodeCondition condition = conditions
+                .getCondition()
+                .withFlag(ConditionFlag.TABLES_DAMAGED, store.isDamaged())
+                .withFlag(ConditionFlag.WRITES_STAGED, store.hasStagedWrites())
+                .withFlag(ConditionFlag.LISTED_AS_UNCOMPARED, isListed);
+        return NodeEligibility.evaluate(condition).copying();
     }
 
     private SnapshotMessage openSnapshot(NodeId peer, Open request, boolean isMember) throws IOException {
@@ -192,8 +216,9 @@ public final class SnapshotServer implements AutoCloseable {
             return manifest;
         }
         releaseSnapshot(peer);
-        if (store.hasStagedWrites()) {
-            return new Unavailable("the node was left out of a cut-over, and has not finished its build");
+        String refusal = evaluateCopying(false).checkpointRefusal();
+        if (refusal != null) {
+            return new Unavailable(refusal);
         }
         if (store.getAppliedIndex() < request.minimumIndex()) {
             return new Unavailable(

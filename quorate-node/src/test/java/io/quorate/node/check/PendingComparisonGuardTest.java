@@ -2,6 +2,7 @@ package io.quorate.node.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorate.node.eligibility.ConditionTracker;
 import io.quorate.store.Store;
 import io.quorate.store.StoreFixture;
 import io.quorate.store.payload.CheckEntry;
@@ -55,7 +56,7 @@ class PendingComparisonGuardTest {
 
     private PendingComparisonGuard createGuard(boolean isListedAtStart) {
         return new PendingComparisonGuard(
-                store, isListedAtStart, state -> state.getPendingNodes().contains("n2"));
+                store, new ConditionTracker(), isListedAtStart, state -> state.getPendingNodes().contains("n2"));
     }
 
     private byte[] encodeListing(String pendingNode) {

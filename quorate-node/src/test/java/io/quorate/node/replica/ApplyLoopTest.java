@@ -9,7 +9,6 @@ import io.quorate.base.SqlException;
 import io.quorate.migration.pacing.Pacer;
 import io.quorate.replication.EntryKind;
 import io.quorate.replication.LogEntry;
-import io.quorate.replication.Readiness;
 import io.quorate.store.GroupVersion;
 import io.quorate.store.Store;
 import io.quorate.store.StoreOptions;
@@ -118,14 +117,14 @@ class ApplyLoopTest {
 
         largeEntryFeeder.advanceCommitIndex(4);
         largeEntryFeeder.queueEntries(0);
-        assertThat(largeEntryFeeder.limitReadiness(Readiness.READY)).isEqualTo(Readiness.READY);
+        assertThat(largeEntryFeeder.isQueueFull()).isFalse();
 
         largeEntryFeeder.advanceCommitIndex(5);
         largeEntryFeeder.queueEntries(0);
-        assertThat(largeEntryFeeder.limitReadiness(Readiness.READY)).isEqualTo(Readiness.DEPRIORITIZED);
+        assertThat(largeEntryFeeder.isQueueFull()).isTrue();
 
         applyLoop.setDelayNanos(0);
-        waitUntil("the queue has space", () -> largeEntryFeeder.limitReadiness(Readiness.READY) == Readiness.READY);
+        waitUntil("the queue has space", () -> !largeEntryFeeder.isQueueFull());
     }
 
     @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.quorate.base.SqlException;
 import io.quorate.commit.CommitService;
 import io.quorate.migration.pacing.Pacer;
+import io.quorate.node.eligibility.ConditionTracker;
 import io.quorate.replication.NodeId;
 import io.quorate.store.GroupVersion;
 import io.quorate.store.StoreFixture;
@@ -71,7 +72,7 @@ class CommitRepliesTest {
     @Test
     void failsVisibilityBarrierWithTheErrorOfAnAbandonedCommitAsCause() {
         CommitPipeline commits =
-                new CommitPipeline(null, null, new ReplicaState(new NodeId("n1"), 1), null, replies, () -> 0, null);
+                new CommitPipeline(null, null, new ReplicaState(new NodeId("n1"), 1, new ConditionTracker()), null, replies, () -> 0, null);
         addCommits(write);
         replies.takeCommits(2, Duration.ZERO);
 

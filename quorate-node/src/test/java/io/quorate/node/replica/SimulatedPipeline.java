@@ -1,6 +1,7 @@
 package io.quorate.node.replica;
 
 import io.quorate.commit.CommitService;
+import io.quorate.node.eligibility.ConditionTracker;
 import io.quorate.replication.LogEntry;
 import io.quorate.replication.LogStorage;
 import io.quorate.replication.NodeId;
@@ -55,7 +56,7 @@ public final class SimulatedPipeline {
         this.host = host;
         this.store = store;
         inputReceiver = host::execute;
-        state = new ReplicaState(id, 0);
+        state = new ReplicaState(id, 0, new ConditionTracker());
         ApplyQueue queue = new BatchQueue();
         CommitReplies replies = new CommitReplies(queue, _ -> {});
         feeder = new ApplyFeeder(log::readEntries, queue, replies, host::getNanos);

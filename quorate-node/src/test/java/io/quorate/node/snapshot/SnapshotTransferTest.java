@@ -4,6 +4,8 @@ import static io.quorate.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.quorate.node.eligibility.ConditionFlag;
+import io.quorate.node.eligibility.ConditionTracker;
 import io.quorate.node.peer.PeerFixture;
 import io.quorate.node.peer.PeerNetwork;
 import io.quorate.node.peer.RequestChannel;
@@ -66,11 +68,15 @@ class SnapshotTransferTest {
     }
 
     private void startServer() throws IOException {
+        ConditionTracker conditions = new ConditionTracker();
+        conditions.setFlag(ConditionFlag.MARKERS_UNREAD, false);
         server = new SnapshotServer(
                 new TransferContext(
                         source, () -> sourceGroupId, fixture.startNetwork(SOURCE), new IoScheduler(System::nanoTime)),
                 directory.resolve("outgoing"),
-                source::createCheckpoint);
+                source::createCheckpoint,
+ conditions,
+ () -> false);
     }
 
     @AfterEach
@@ -324,6 +330,7 @@ class SnapshotTransferTest {
         return new SnapshotInstaller(
                 new TransferContext(target, () -> GROUP_ID, targetNetwork, new IoScheduler(System::nanoTime)),
                 directory.resolve("incoming"),
+                PermissiveGuard::new,
                 snapshot ->
                         CompletableFuture.completedFuture(target.getApplier().installSnapshot(snapshot)),
                 () -> CompletableFuture.completedFuture(false));
@@ -345,5 +352,15 @@ class SnapshotTransferTest {
             return new SnapshotDownload(channel::sendRequest, directory.resolve("incoming"), SOURCE, isCancelled)
                     .downloadSnapshot(GROUP_ID, minimumIndex);
         }
+    }
+
+    private static final class PermissiveGuard implements SnapshotInstaller.Guard {
+        @Override
+        public boolean isCatchUpPermitted() {
+            return true;
+        }
+
+        @Override
+        public void recordSnapshot(long appliedIndex) {}
     }
 }

@@ -1,0 +1,5 @@
+/** Decides whether this node serves reads, may be promoted and may be copied. */
+@NullMarked
+package io.quorate.node.eligibility;
+
+import org.jspecify.annotations.NullMarked;
