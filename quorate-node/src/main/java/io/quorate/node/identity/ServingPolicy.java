@@ -36,10 +36,11 @@ final class ServingPolicy {
     /** Returns whether the peer messages of {@code own} might not reveal another generation. */
     boolean needsStatuses(GroupConfig group, GenerationReport own) {
         int memberCount = own.memberIds().size();
+        int nodeCount = group.nodes().size();
         return awaitingMajority
                 || group.generation() != null
                 || computeEpochRange(own.epoch()) > 0
-                || (memberCount > 0 && 2 * memberCount < group.nodes().size());
+                || (memberCount > 0 && Majority.isReached(nodeCount - memberCount, nodeCount));
     }
 
     void recordPrimary(GenerationReport primary) {
