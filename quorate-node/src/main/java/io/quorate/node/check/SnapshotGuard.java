@@ -22,8 +22,6 @@ import org.slf4j.LoggerFactory;
  */
 final class SnapshotGuard {
     private static final Logger LOG = LoggerFactory.getLogger(SnapshotGuard.class);
-    private static final String REASON = "it is comparing the snapshot that it has installed with other nodes";
-
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
 
     /** The source, the receiver and a third node. */
