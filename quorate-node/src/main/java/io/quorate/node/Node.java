@@ -33,7 +33,9 @@ import io.quorate.node.check.RewriteDelays;
 import io.quorate.node.disk.DiskManager;
 import io.quorate.node.disk.DiskMeter;
 import io.quorate.node.disk.DiskScheduling;
+import io.quorate.node.disk.TableDiskProbe;
 import io.quorate.node.disk.WriteSizeEstimator;
+import io.quorate.node.eligibility.ConditionTracker;
 import io.quorate.node.event.EventReplicator;
 import io.quorate.node.identity.IdentityMonitor;
 import io.quorate.node.memory.MemoryGovernor;
@@ -95,6 +97,8 @@ public final class Node implements AutoCloseable {
     private static final int FAILURE_EXIT_CODE = 1;
 
     private final CompletableFuture<SqlEngine> createdEngine = new CompletableFuture<>();
+    private final CompletableFuture<CheckService> createdChecks = new CompletableFuture<>();
+    private final ConditionTracker conditions = new ConditionTracker();
     private final CloseableStack resources = new CloseableStack();
     private final PrometheusRegistry registry = new PrometheusRegistry();
     private final TrafficMonitor traffic = new TrafficMonitor(registry);
@@ -105,6 +109,7 @@ public final class Node implements AutoCloseable {
     private final RewriteDelays rewriteDelays = new RewriteDelays(System::nanoTime);
     private final DiskSpace diskSpace = new DiskSpace();
     private final DiskMeter diskMeter;
+    private final TableDiskProbe diskProbe;
     private final DrainMarker drainMarker;
     private final NodeStorage storage;
     private final Store store;
@@ -117,6 +122,8 @@ public final class Node implements AutoCloseable {
     private final ReplicationDriver driver;
     private final @Nullable MemoryGovernor memoryGovernor;
     private final BinlogService binaryLog;
+    private volatile @Nullable WarmUpTask warmUp;
+    private volatile Deadline cacheWarmUp = Deadline.after(Duration.ZERO);
 
     private Node(NodeOptions options) throws IOException {
         this.options = options;
@@ -145,6 +152,7 @@ public final class Node implements AutoCloseable {
                 options.logRetention());
         BlockDevices.findQueueCapacity(directory.getTablesDirectory())
                 .ifPresent(ReadDepthLimit.PROCESS::setQueueCapacity);
+        diskProbe = new TableDiskProbe(store);
         events = resources.register(new EventHistory(directory.getEventFile()));
         // Opened last, because its libraries are still being loaded in the background.
         tls = resources.register(TlsContexts.open(options.credentials(), config));
@@ -156,10 +164,11 @@ public final class Node implements AutoCloseable {
         applyLoop = new ApplyLoop(store, pacer, this::haltOnFailure);
         TransferContext transfers = new TransferContext(store, storage.getLogFiles()::getGroupId, network, ioScheduler);
         snapshotServer = resources.register(
-                new SnapshotServer(transfers, directory.getOutgoingSnapshotDirectory(), this::exportSnapshot));
+                new SnapshotServer(transfers, directory.getOutgoingSnapshotDirectory(), this::exportSnapshot, conditions, () -> createdChecks.join().isListedAsUncompared()));
         snapshots = resources.register(new SnapshotInstaller(
                 transfers,
                 directory.getIncomingSnapshotDirectory(),
+                createdChecks::join,
                 this::installSnapshot,
                 this::discardObsoleteTables));
         driver = new ReplicationDriver(
@@ -172,6 +181,10 @@ public final class Node implements AutoCloseable {
                         applyLoop,
                         snapshots,
                         events,
+                        conditions,
+                        diskProbe::isStalled,
+                        this::isWarmingUp,
+                        () -> createdChecks.join().findAdmissionObstacle(),
                         ioScheduler::recordSyncLatency,
                         traffic::recordWrite,
                         this::haltOnFailure));
@@ -222,6 +235,7 @@ public final class Node implements AutoCloseable {
                         options.config().group(),
                         store,
                         driver.getReplica(),
+                        conditions,
                         driver.getCommitService(),
                         network,
                         events::record,
@@ -230,9 +244,9 @@ public final class Node implements AutoCloseable {
                 driver.getTableRepair(),
                 options.getDataDirectory().root());
         checks.registerRoutes(routes, registry);
-        snapshotServer.setSourceCondition(checks::isSnapshotSource);
+        createdChecks.complete(checks);
         DiskManager disk = new DiskManager(
-                diskMeter, store, driver, new DiskManager.Consumers(diskSpace, snapshotServer, snapshots, binaryLog));
+                diskMeter, diskProbe, store, driver, new DiskManager.Consumers(diskSpace, snapshotServer, snapshots, binaryLog));
         ImportService imports = new ImportService(
                 new ImportHost(
                         options.config().group(), store, driver.getCommitService(), migrations.getImportMigrations()),
@@ -266,17 +280,21 @@ public final class Node implements AutoCloseable {
         startAdminServer(
                 routes, checks, createAdminDependencies(checks, migrations, disk, imports, identity, eventReplicator));
         if (options.memoryProfile() == MemoryProfile.STANDARD) {
-            WarmUpTask warmUp = resources.register(new WarmUpTask(
+            warmUp = resources.register(new WarmUpTask(
                     options.getDataDirectory().getWarmUpDirectory(),
                     migrations.hasUnfinishedMigration(),
                     traffic::isBusy));
             boolean isRestart = storage.getLogFiles().getRecoveredState().lastIndex() > 0;
-            Deadline cacheWarmUp = Deadline.after(isRestart ? CACHE_WARM_UP_TIME : Duration.ZERO);
-            driver.setWarmUpCheck(() -> warmUp.isRunning() || !cacheWarmUp.isExpired());
+            cacheWarmUp = Deadline.after(isRestart ? CACHE_WARM_UP_TIME : Duration.ZERO);
             Replica replica = driver.getReplica();
             replica.addStateListener(
                     () -> pacer.recordEpoch(replica.getRoleState().epoch(), System.nanoTime()));
         }
+    }
+
+    private boolean isWarmingUp() {
+        WarmUpTask task = warmUp;
+        return task != null && (task.isRunning() || !cacheWarmUp.isExpired());
     }
 
     private MigrationService createMigrationService(Supplier<SqlEngine> engine) {

@@ -69,8 +69,9 @@ public final class DiskManager implements AutoCloseable {
     private final List<PeriodicTask> tasks = new ArrayList<>();
     private volatile @Nullable Measurement latest;
 
-    public DiskManager(DiskMeter meter, Store store, ReplicationDriver driver, Consumers consumers) {
+    public DiskManager(DiskMeter meter, TableDiskProbe probe, Store store, ReplicationDriver driver, Consumers consumers) {
         this.meter = meter;
+        this.probe = probe;
         this.store = store;
         this.driver = driver;
         this.consumers = consumers;
@@ -78,8 +79,6 @@ public final class DiskManager implements AutoCloseable {
         compactor = new TombstoneCompactor(store);
         limiter = new CompactionLimiter(store, meter::measureCompactionSpace);
         levelSizer = new IndexLevelSizer(store);
-        probe = new TableDiskProbe(store);
-        driver.setDiskStallCheck(probe::isStalled);
         consumers
                 .diskSpace()
                 .setAvailableBytes(
