@@ -163,8 +163,12 @@ public final class Node implements AutoCloseable {
                 config.peerAddress());
         applyLoop = new ApplyLoop(store, pacer, this::haltOnFailure);
         TransferContext transfers = new TransferContext(store, storage.getLogFiles()::getGroupId, network, ioScheduler);
-        snapshotServer = resources.register(
-                new SnapshotServer(transfers, directory.getOutgoingSnapshotDirectory(), this::exportSnapshot, conditions, () -> createdChecks.join().isListedAsUncompared()));
+        snapshotServer = resources.register(new SnapshotServer(
+                transfers,
+                directory.getOutgoingSnapshotDirectory(),
+                this::exportSnapshot,
+                conditions,
+                () -> createdChecks.join().isListedAsUncompared()));
         snapshots = resources.register(new SnapshotInstaller(
                 transfers,
                 directory.getIncomingSnapshotDirectory(),
@@ -246,7 +250,11 @@ public final class Node implements AutoCloseable {
         checks.registerRoutes(routes, registry);
         createdChecks.complete(checks);
         DiskManager disk = new DiskManager(
-                diskMeter, diskProbe, store, driver, new DiskManager.Consumers(diskSpace, snapshotServer, snapshots, binaryLog));
+                diskMeter,
+                diskProbe,
+                store,
+                driver,
+                new DiskManager.Consumers(diskSpace, snapshotServer, snapshots, binaryLog));
         ImportService imports = new ImportService(
                 new ImportHost(
                         options.config().group(), store, driver.getCommitService(), migrations.getImportMigrations()),

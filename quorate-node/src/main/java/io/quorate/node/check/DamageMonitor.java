@@ -265,7 +265,8 @@ final class DamageMonitor {
     }
 
     private boolean isListed(CheckState state) {
-        return !conditions.getCondition().hasFlag(ConditionFlag.SUSPENSION_DEFERRED) && state.isSuspended(context.getNodeName(), context.listMembers(Member::voter));
+        return !conditions.getCondition().hasFlag(ConditionFlag.SUSPENSION_DEFERRED)
+                && state.isSuspended(context.getNodeName(), context.listMembers(Member::voter));
     }
 
     /** Call it without a marker. One update ends a quarantine and requires a comparison, so no read comes between. */

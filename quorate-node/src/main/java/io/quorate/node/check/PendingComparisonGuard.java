@@ -21,7 +21,8 @@ final class PendingComparisonGuard {
     private volatile long unpolledIndex = NO_INDEX;
 
     /** Must precede the start of apply. */
-    PendingComparisonGuard(Store store, ConditionTracker conditions, boolean isListedAtStart, Predicate<CheckState> isListed) {
+    PendingComparisonGuard(
+            Store store, ConditionTracker conditions, boolean isListedAtStart, Predicate<CheckState> isListed) {
         this.store = store;
         this.isListed = isListed;
         this.conditions = conditions;

@@ -43,11 +43,7 @@ final class SnapshotGuard {
     private final AtomicLong uncomparedCount = new AtomicLong();
 
     /** {@code passRequester} runs on the primary after an unfinished comparison. */
-    SnapshotGuard(
-            CheckContext context,
-            CheckRunner runner,
-            SnapshotMarker marker,
-            Runnable passRequester) {
+    SnapshotGuard(CheckContext context, CheckRunner runner, SnapshotMarker marker, Runnable passRequester) {
         this.context = context;
         this.runner = runner;
         this.marker = marker;
@@ -76,7 +72,8 @@ final class SnapshotGuard {
             if (snapshotIndex != SnapshotMarker.NO_INDEX && isCoveredByPass(snapshotIndex)) {
                 finishComparison(count, true);
             }
-        } else if (!context.conditions().getCondition().hasFlag(ConditionFlag.NOT_CAUGHT_UP) && !context.replica().isSnapshotPending()) {
+        } else if (!context.conditions().getCondition().hasFlag(ConditionFlag.NOT_CAUGHT_UP)
+                && !context.replica().isSnapshotPending()) {
             boolean isConfirmed = false;
             try {
                 isConfirmed = context.store().getGroupVersion().isAtLeast(GroupVersion.V4)

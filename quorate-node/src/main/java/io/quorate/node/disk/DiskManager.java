@@ -69,7 +69,8 @@ public final class DiskManager implements AutoCloseable {
     private final List<PeriodicTask> tasks = new ArrayList<>();
     private volatile @Nullable Measurement latest;
 
-    public DiskManager(DiskMeter meter, TableDiskProbe probe, Store store, ReplicationDriver driver, Consumers consumers) {
+    public DiskManager(
+            DiskMeter meter, TableDiskProbe probe, Store store, ReplicationDriver driver, Consumers consumers) {
         this.meter = meter;
         this.probe = probe;
         this.store = store;

@@ -1,5 +1,7 @@
 package io.quorate.node.eligibility;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
 
@@ -22,11 +24,11 @@ public final class ConditionTracker {
     private int overrideCount;
 
     public NodeCondition getCondition() {
-        return current.get().condition();
+        return requireNonNull(current.get()).condition();
     }
 
     public NodeEligibility getEligibility() {
-        return current.get().eligibility();
+        return requireNonNull(current.get()).eligibility();
     }
 
     /** Applies {@code change} atomically. It may be called several times, so it must have no side effects. */

@@ -59,11 +59,14 @@ public record NodeEligibility(@Nullable String readRefusal, Promotion promotion,
      * @param checkpointRefusal why no new checkpoint is created
      */
     public record Copying(
-            @Nullable String transferRefusal, @Nullable String memberRefusal, @Nullable String checkpointRefusal) {}
+            @Nullable String transferRefusal,
+            @Nullable String memberRefusal,
+            @Nullable String checkpointRefusal) {}
 
     /** Depends only on {@code condition}: it reads no clock and does no I/O. */
     public static NodeEligibility evaluate(NodeCondition condition) {
-        return new NodeEligibility(findReadRefusal(condition), evaluatePromotion(condition), evaluateCopying(condition));
+        return new NodeEligibility(
+                findReadRefusal(condition), evaluatePromotion(condition), evaluateCopying(condition));
     }
 
     public boolean servesReads() {

@@ -168,7 +168,10 @@ public final class SnapshotInstaller implements AutoCloseable {
             Stream<NodeId> eligibleSources = sources.stream()
                     .filter(source -> orderSources(sources, getStalledMillis()).contains(source));
             if (!tryInstallFromAny(
-                    eligibleSources, () -> requirement.minimumIndex(), this::isFinished, guard.get()::isCatchUpPermitted)) {
+                    eligibleSources,
+                    () -> requirement.minimumIndex(),
+                    this::isFinished,
+                    guard.get()::isCatchUpPermitted)) {
                 LockSupport.parkNanos(RETRY_INTERVAL.toNanos());
                 waitForSpace();
             }
@@ -195,7 +198,10 @@ public final class SnapshotInstaller implements AutoCloseable {
             lastErrors.keySet().forEach(this::releaseCheckpoint);
         }
         Deadline deadline = Deadline.after(SPACE_RETRY_INTERVAL);
-        while (lacksSpace() && !isFinished() && !deadline.isExpired() && guard.get().isCatchUpPermitted()) {
+        while (lacksSpace()
+                && !isFinished()
+                && !deadline.isExpired()
+                && guard.get().isCatchUpPermitted()) {
             deadline.sleepAtMost(RETRY_INTERVAL);
             lastProgressNanos = System.nanoTime();
         }

@@ -84,7 +84,13 @@ public final class SnapshotServer implements AutoCloseable {
      * @param buildExporter creates a checkpoint that also holds the files of this node's builds
      * @param isListedAsUncompared samples {@link ConditionFlag#LISTED_AS_UNCOMPARED}, and may block
      */
-    public SnapshotServer(TransferContext context, Path directory, Consumer<Path> buildExporter, ConditionTracker conditions, BooleanSupplier isListedAsUncompared) throws IOException {
+    public SnapshotServer(
+            TransferContext context,
+            Path directory,
+            Consumer<Path> buildExporter,
+            ConditionTracker conditions,
+            BooleanSupplier isListedAsUncompared)
+            throws IOException {
         this.context = context;
         this.directory = directory;
         this.buildExporter = buildExporter;
@@ -182,10 +188,13 @@ public final class SnapshotServer implements AutoCloseable {
 
     private @Nullable String findRefusal(SnapshotMessage request, boolean isMember) {
         return switch (request) {
-            case Open _ when isMember -> {
+            case Open _
+            when isMember -> {
                 // The listing may take a request to the primary, so it is sampled only if nothing else refuses.
                 String refusal = evaluateCopying(false).memberRefusal();
-                yield refusal != null ? refusal : evaluateCopying(isListedAsUncompared.getAsBoolean()).memberRefusal();
+                yield refusal != null
+                        ? refusal
+                        : evaluateCopying(isListedAsUncompared.getAsBoolean()).memberRefusal();
             }
             case Open _, Read _ -> evaluateCopying(false).transferRefusal();
             default -> null;

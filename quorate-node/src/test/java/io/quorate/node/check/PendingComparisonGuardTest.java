@@ -56,7 +56,10 @@ class PendingComparisonGuardTest {
 
     private PendingComparisonGuard createGuard(boolean isListedAtStart) {
         return new PendingComparisonGuard(
-                store, new ConditionTracker(), isListedAtStart, state -> state.getPendingNodes().contains("n2"));
+                store,
+                new ConditionTracker(),
+                isListedAtStart,
+                state -> state.getPendingNodes().contains("n2"));
     }
 
     private byte[] encodeListing(String pendingNode) {

@@ -56,7 +56,8 @@ class NodeEligibilityTest {
         return Stream.of(
                         REPLICA.withClosedEpoch(EPOCH),
                         REPLICA.withRoleState(new RoleState(Role.REPLICA, EPOCH, null)),
-                        REPLICA.withRoleState(new RoleState(Role.DRAINING, EPOCH, PRIMARY_ID)).withClosedEpoch(EPOCH),
+                        REPLICA.withRoleState(new RoleState(Role.DRAINING, EPOCH, PRIMARY_ID))
+                                .withClosedEpoch(EPOCH),
                         PRIMARY.withClosedEpoch(EPOCH - 1),
                         PRIMARY.withClosedEpoch(EPOCH))
                 .flatMap(condition -> Stream.of(condition, condition.withExclusionReason("it was removed")))
@@ -136,7 +137,9 @@ class NodeEligibilityTest {
 
     private static void verifyInvariant(String invariant, NodeCondition condition, boolean isSatisfied) {
         if (!isSatisfied) {
-            List<ConditionFlag> flags = Arrays.stream(ConditionFlag.values()).filter(condition::hasFlag).toList();
+            List<ConditionFlag> flags = Arrays.stream(ConditionFlag.values())
+                    .filter(condition::hasFlag)
+                    .toList();
             fail("violated: %s; flags=%s, condition=%s", invariant, flags, condition);
         }
     }
@@ -151,9 +154,7 @@ class NodeEligibilityTest {
     }
 
     @ParameterizedTest
-    @CsvSource(
-            delimiter = '|',
-            textBlock = """
+    @CsvSource(delimiter = '|', textBlock = """
             DISK_EXHAUSTED      | COMPARISON_REQUIRED | serves no reads: its disk is full, so it receives no writes; use another node
             COMPARISON_REQUIRED | OPENED_EXTERNALLY   | serves no reads: it has not been compared with the copy that a group repair chose
             COMPARISON_UNPOLLED | OPENED_EXTERNALLY   | serves no reads: it has not been compared with the copy that a group repair chose
@@ -173,7 +174,8 @@ class NodeEligibilityTest {
 
         assertThat(NodeEligibility.evaluate(quarantined).readRefusal())
                 .isEqualTo("serves no reads: it is quarantined until its tables are repaired: rows differ");
-        assertThat(NodeEligibility.evaluate(quarantined.withExclusionReason("it was removed")).readRefusal())
+        assertThat(NodeEligibility.evaluate(quarantined.withExclusionReason("it was removed"))
+                        .readRefusal())
                 .isEqualTo("serves no reads: it was removed");
     }
 }

@@ -71,8 +71,14 @@ class CommitRepliesTest {
 
     @Test
     void failsVisibilityBarrierWithTheErrorOfAnAbandonedCommitAsCause() {
-        CommitPipeline commits =
-                new CommitPipeline(null, null, new ReplicaState(new NodeId("n1"), 1, new ConditionTracker()), null, replies, () -> 0, null);
+        CommitPipeline commits = new CommitPipeline(
+                null,
+                null,
+                new ReplicaState(new NodeId("n1"), 1, new ConditionTracker()),
+                null,
+                replies,
+                () -> 0,
+                null);
         addCommits(write);
         replies.takeCommits(2, Duration.ZERO);
 

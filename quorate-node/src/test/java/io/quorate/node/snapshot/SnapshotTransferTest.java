@@ -75,8 +75,8 @@ class SnapshotTransferTest {
                         source, () -> sourceGroupId, fixture.startNetwork(SOURCE), new IoScheduler(System::nanoTime)),
                 directory.resolve("outgoing"),
                 source::createCheckpoint,
- conditions,
- () -> false);
+                conditions,
+                () -> false);
     }
 
     @AfterEach
