@@ -99,9 +99,6 @@ public record NodeEligibility(@Nullable String readRefusal, Promotion promotion,
         if (condition.hasFlag(MARKERS_UNREAD)) {
             return MARKERS_REASON;
         }
-        if (condition.hasFlag(SUSPENSION_OVERRIDDEN)) {
-            return null;
-        }
         if (condition.quarantineReason() != null) {
             return "it is quarantined until its tables are repaired: " + condition.quarantineReason();
         }
@@ -124,7 +121,9 @@ public record NodeEligibility(@Nullable String readRefusal, Promotion promotion,
     private static Promotion evaluatePromotion(NodeCondition condition) {
         Promotion promotion = evaluatePromotionWithoutSuspension(condition);
         String suspensionReason = findSuspensionReason(condition);
-        if (suspensionReason != null) {
+        // An override permits no reads, because the operator's choice of these tables may never be committed.
+        boolean isOverridden = condition.hasFlag(SUSPENSION_OVERRIDDEN) && !condition.hasFlag(MARKERS_UNREAD);
+        if (suspensionReason != null && !isOverridden) {
             return new Promotion(Readiness.UNABLE, suspensionReason, promotion.isBlocked());
         }
         return isComparingSnapshot(condition) && promotion.readiness().compareTo(Readiness.DEPRIORITIZED) < 0

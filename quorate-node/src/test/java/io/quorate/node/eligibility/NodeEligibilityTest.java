@@ -93,9 +93,9 @@ class NodeEligibilityTest {
                 || condition.exclusionReason() != null;
 
         verifyInvariant(
-                "a node serves reads if and only if its rows are trusted and recent",
+                "a node serves reads if and only if its rows are trusted and recent, even under an override",
                 condition,
-                eligibility.servesReads() == !(isSuspended || isComparing || isOutdated));
+                eligibility.servesReads() == !(isSuspended || mayHoldWrongRows || isComparing || isOutdated));
         verifyInvariant(
                 "a node is never promoted if and only if it is suspended or cannot write",
                 condition,

@@ -6,6 +6,7 @@ import com.sun.management.ThreadMXBean;
 import io.quorate.node.eligibility.ConditionFlag;
 import io.quorate.node.eligibility.ConditionTracker;
 import io.quorate.replication.NodeId;
+import io.quorate.replication.Readiness;
 import java.lang.management.ManagementFactory;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
@@ -44,15 +45,16 @@ class ReplicaStateTest {
     }
 
     @Test
-    void overridesASuspensionUntilTheLastOverrideEnds() {
+    void permitsAPromotionButNoReadsUntilTheLastOverrideEnds() {
         conditions.updateCondition(condition -> condition.withQuarantineReason("rows differ"));
 
         conditions.runWithoutSuspension(() -> {
             conditions.runWithoutSuspension(() -> {});
-            assertThat(state.isServingReads()).isTrue();
+            assertThat(conditions.getEligibility().promotion().readiness()).isEqualTo(Readiness.READY);
+            assertThat(state.isServingReads()).isFalse();
         });
 
-        assertThat(state.isServingReads()).isFalse();
+        assertThat(conditions.getEligibility().promotion().readiness()).isEqualTo(Readiness.UNABLE);
     }
 
     @Test
