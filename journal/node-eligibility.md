@@ -32,11 +32,12 @@ One timing differs: reads resume when a suspension ends, not at the next poll.
 ## What the table showed
 
 `NodeEligibilityTest` checks all combinations of the flags in 20 classes of roles and reasons. The first guess at an invariant,
-"a quarantined node never serves, is never promoted and is never copied", is not the rule, before or after this change:
+"a quarantined node never serves, is never promoted and is never copied", was not the rule:
 
-- While `group repair --from` promotes the chosen node of a group without a primary, that node serves reads even if it is quarantined
-  as divergent, and before the choice is committed.
+- While `group repair --from` or a recovery promoted a suspended node, the override also let it serve reads as a replica, for up to 15 s and
+  from a copy whose choice could still fail. The override now covers only the promotion; `NodeEligibilityTest` and `ReplicaStateTest` failed without that.
+  It was not reproduced on processes. Once promoted, the node still answers as the primary until the choice, its next entry, is committed.
 - Copying depends on the store's damage, not on the quarantine, which ends one poll after the damage.
-- The snapshot server refuses an uncompared node's tables to members, but not to a backup.
+- The snapshot server refuses an uncompared node's tables to members, but not to a backup, which runs a check of its own.
 
 `ApplyLoopTest` now asserts `isQueueFull()` where it asserted the readiness that followed from it.
