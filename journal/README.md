@@ -92,6 +92,7 @@ Each file records one design decision: the problem, the options with their figur
 - [Row locks and pending images](sql-locking.md)
 - [One grammar instead of Druid](sql-parser.md)
 - [One class admits a statement's tables](statement-admission.md)
+- [One function decides what a node may do](node-eligibility.md)
 - [The memory of statements](statement-memory.md)
 - [Apply and RocksDB](store.md)
 - [CHECK constraints and generated columns](stored-expressions.md)
