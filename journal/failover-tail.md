@@ -63,7 +63,7 @@ its sockets, the promotion 19 to 38 ms, and the client's new connection the rest
 ## A cold table
 
 With 32 million rows, 2 GiB a node and faults (`ecb1ca58`, one run), the backlog lasted 11 s. The new primary completed 19,000 to 26,000 writes/s for 4 s and then at most 41,000, on a machine
-with less than one idle core. Its SQL threads took about 150 µs a write at first, against 60 on the old primary. **The target of 2 s is still missed;** none of the following has been timed at that size.
+with less than one idle core. Its SQL threads took about 150 µs a write at first, against 60 on the old primary. **The target of 2 s is still missed;** with the filter alone it took 9 s, on other machines, and the warm-up's change is not timed.
 
 - **The filter of the unique index** was missing. [Replicas now keep it](unique-key-filter.md#every-node-keeps-the-filter).
 - **Compilation** took 0.65 cores for those 11 s. The warm-up had never suspended a write for a read, so a cold node discarded its locking code at the first miss. It now does in two rounds of three.

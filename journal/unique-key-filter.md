@@ -62,4 +62,7 @@ write of a complete index, those of a left-out node's merge included. The filter
 The scan starts after the batch in which apply first saw the new filter. Starting it at once failed two of the four tests in `UniqueKeyFilterTest`.
 
 A node that no statement has asked builds only filters of at least 500,000 keys. The costs are a replica's memory, one cache miss in apply for each new key, and a scan after
-each restart. Only applied writes now start a build, so one large transaction no longer gets a filter while it runs. Neither those costs nor the gain have been timed.
+each restart. Only applied writes now start a build, so one large transaction no longer gets a filter while it runs. A restarted node's scanner took 0.05 to 0.11 cores.
+
+In one run at that size (`20ab180b`), the new primary made **19,500 disk reads a second.** Its SQL threads still took 2.3 cores, so **no gain in CPU time is shown.** The machines were other and noisier ones,
+and that node had already needed a fifth more than most as a replica. The backlog lasted 9 s instead of 11.
