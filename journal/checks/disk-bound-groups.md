@@ -5,7 +5,7 @@ A model that wrote none of the code checked the asynchronous reads, suspended st
 
 ## Method
 
-Five nodes of 1 GiB ran from the unpacked release archive, with 360,000 rows of 600 bytes whose files were evicted every 0.3 s. The primary counted 1,000 to 3,000 waits for reads a second.
+Five nodes of 1 GiB ran from the unpacked release archive, with 360,000 rows of 600 bytes whose files were evicted every 0.3 s. The primary counted about 600 to 3,000 waits for reads a second.
 
 | Clients | Statements | Check |
 |---|---|---|
@@ -21,7 +21,7 @@ Five nodes of 1 GiB ran from the unpacked release archive, with 360,000 rows of 
 | 4 | 141,000 | Large transactions during builds; the jar replaced, after which the nodes refused each worker and completed the rewrite; `SIGTERM` |
 | 5 | 211,000 | The large transactions with the fix; 12 kills of a building replica, 10 of them within 2 s of its first log line, with up to 18,000 entries to replay |
 
-`group check` passed after runs 2 to 5. That of run 1 overlapped run 2, and reported only the two nodes with injected corruption. `DiskBoundMigrationIT` now keeps a small form of this check.
+`group check` passed after runs 2 to 5. That of run 1 overlapped run 2, and reported only the two nodes with injected corruption. `DiskBoundMigrationIT` now keeps a small form of this check, and fails if lookups ignore the unflushed keys.
 
 The machine was so loaded that the workers completed few tasks: at most 131 on a node in one run. The load was about 2,000 operations/s, so rare races may have been missed. The replicas' answers were checked for consistency, not for age.
 

@@ -104,16 +104,18 @@ class DiskBoundMigrationIT {
 
     /** Also returns once a client has failed, whose error the test then reports. */
     private void waitForAsynchronousReads() {
-        String primary = CLUSTER.waitForPrimary(GROUP);
-        double expectedCount = countReadWaits(primary) + READ_WAITS_PER_PHASE;
+        double expectedCount = countReadWaits() + READ_WAITS_PER_PHASE;
         waitUntil(
-                primary + " has suspended " + READ_WAITS_PER_PHASE + " statements for reads",
-                () -> countReadWaits(primary) >= expectedCount
-                        || clients.stream().anyMatch(Future::isDone));
+                READ_WAITS_PER_PHASE + " statements have waited for reads",
+                () -> countReadWaits() >= expectedCount || clients.stream().anyMatch(Future::isDone));
     }
 
-    private static double countReadWaits(String node) {
-        return CLUSTER.readMetric(node, "quorate_statement_read_waits_total");
+    /** Only a primary gets statements, but a busy machine can cause a further failover. */
+    private static double countReadWaits() {
+        return CLUSTER.getConfig().listNodes().stream()
+                .filter(node -> CLUSTER.getProcess(node.id()).isRunning())
+                .mapToDouble(node -> CLUSTER.readMetric(node.id(), "quorate_statement_read_waits_total"))
+                .sum();
     }
 
     private void evictTableFiles() {
