@@ -41,6 +41,9 @@ final class JoinGenerator {
     private final Random random;
     private int aliasCount;
 
+    /** The number of IN subqueries that enclose the text being generated. */
+    private int membershipDepth;
+
     /** The table of a write, which its queries do not read. */
     private String target = "";
 
@@ -76,9 +79,7 @@ final class JoinGenerator {
                         chooseFrom("'a'", "'A'", "'b'", "'ab'", "'c'", "''"),
                         chooseFrom("'a'", "'b'", "'c'"),
                         chooseFrom("'2024-01-01'", "'2024-01-02'"),
-                        // MySQL's lookup of a DATETIME in an index of dates, even in one of a derived table, ignores
-                        // the time.
-                        chooseFrom("'2024-01-01'", "'2024-01-02'", "'2024-01-03'"))
+                        chooseFrom("'2024-01-01'", "'2024-01-02'", "'2024-01-01 10:00'"))
                 .map(value -> random.nextInt(5) == 0 ? "NULL" : value)
                 .collect(joining(", ", "INSERT INTO %s VALUES (%d, ".formatted(table, id), ")"));
     }
@@ -101,8 +102,12 @@ final class JoinGenerator {
         String column = generateIntegerColumn(aliases);
         return switch (random.nextInt(8)) {
             case 0 ->
-                "SELECT %s k, COUNT(*) n, SUM(%s) total%s GROUP BY k ORDER BY k"
-                        .formatted(column, generateIntegerColumn(aliases), body);
+                "SELECT %s k, COUNT(*) n, SUM(%s) total%s GROUP BY k ORDER BY k%s"
+                        .formatted(
+                                column,
+                                generateIntegerColumn(aliases),
+                                body,
+                                chooseFrom("", " DESC", " LIMIT 2", " DESC LIMIT 1, 2"));
             case 1 -> "SELECT DISTINCT %s k%s ORDER BY k".formatted(column, body);
             case 2 ->
                 "SELECT %s k%s %s %s ORDER BY k"
@@ -184,12 +189,12 @@ final class JoinGenerator {
         String table =
                 chooseFrom(TABLES.stream().filter(name -> !name.equals(target)).toList());
         if (depth < MAX_DEPTH && random.nextInt(8) == 0) {
-            // In MySQL, NULL IN (a subquery of a limited derived table) is NULL even if the subquery has no row.
+            // MySQL's IN can match, or be NULL, although its subquery of a limited derived table has no row.
             table = "(SELECT * FROM %s%s%s)"
                     .formatted(
                             table,
                             generateWhere(List.of(table), List.of(), depth + 1),
-                            depth > 0 ? "" : chooseFrom("", " ORDER BY id LIMIT 4"));
+                            membershipDepth > 0 ? "" : chooseFrom("", " ORDER BY id LIMIT 4"));
         }
         return new Source(table + " " + alias, List.of(alias));
     }
@@ -236,8 +241,15 @@ final class JoinGenerator {
                 "%s %s (%s)".formatted(column, chooseFrom("=", "<", ">="), generateSubquery(visible, depth, true));
             default ->
                 "%s %s (%s)"
-                        .formatted(column, chooseFrom("IN", "IN", "NOT IN"), generateSubquery(visible, depth, false));
+                        .formatted(column, chooseFrom("IN", "IN", "NOT IN"), generateMembershipQuery(visible, depth));
         };
+    }
+
+    private String generateMembershipQuery(List<String> outerAliases, int depth) {
+        membershipDepth++;
+        String query = generateSubquery(outerAliases, depth, false);
+        membershipDepth--;
+        return query;
     }
 
     private String generateSubquery(List<String> outerAliases, int depth, boolean isScalar) {

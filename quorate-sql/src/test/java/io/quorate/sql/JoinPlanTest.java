@@ -19,7 +19,11 @@ class JoinPlanTest extends EngineTestBase {
     void createTables() {
         first.executeAll(
                 "CREATE TABLE big (id INT PRIMARY KEY, t INT, v INT, KEY t (t))", "INSERT INTO big VALUES (0, 1, 0)");
-        for (int count = 1; count < ROW_COUNT; count *= 2) {
+        growBigTable(1, ROW_COUNT);
+    }
+
+    private void growBigTable(int currentRowCount, int targetRowCount) {
+        for (int count = currentRowCount; count < targetRowCount; count *= 2) {
             first.executeAll("INSERT INTO big SELECT id + %1$d, id + %1$d, id + %1$d FROM big".formatted(count));
         }
     }
@@ -44,6 +48,24 @@ class JoinPlanTest extends EngineTestBase {
                         .map(row -> row[2] + " " + row[4] + (row[4].matches("ALL|index") ? "" : " " + row[6]))
                         .collect(Collectors.joining(", ")))
                 .isEqualTo(expected);
+    }
+
+    @Test
+    void prefersSelectiveIndexToScanInOrderOfLimit() {
+        growBigTable(ROW_COUNT, 16 * ROW_COUNT);
+        assertThat(first.execute("""
+                        EXPLAIN FORMAT=TREE SELECT a.v FROM big a JOIN big b ON b.id = a.t WHERE b.t = 7
+                        ORDER BY a.id LIMIT 3""")).containsSubsequence("on b using t", "on a using t");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"ASC, 0|0; 1|2", "DESC, 4095|1; 4094|1"})
+    void readsOnlyGroupsWithinLimit(String direction, String expected) {
+        first.executeAll("SET @row_count = 0");
+        assertThat(first.execute("""
+                        SELECT a.id, COUNT(b.id + (@row_count := @row_count + 1)) FROM big a LEFT JOIN big b ON a.id = b.t
+                        GROUP BY a.id ORDER BY a.id %s LIMIT 2""".formatted(direction))).isEqualTo(expected);
+        assertThat(Integer.parseInt(first.execute("SELECT @row_count"))).isBetween(1, 3);
     }
 
     @Test

@@ -109,8 +109,19 @@ final class Aggregation {
         return !groupBy.isEmpty() || !indexesByCall.isEmpty();
     }
 
-    List<Statement.OrderItem> listGroupOrder() {
-        return groupBy.stream().map(key -> new Statement.OrderItem(key, false)).toList();
+    /** Returns whether input in the order of {@link #listGroupOrder} gives groups in the order of {@code orderBy}. */
+    boolean preservesOrder(List<Statement.OrderItem> orderBy) {
+        return !orderBy.isEmpty()
+                && orderBy.size() <= groupBy.size()
+                && volatileKeys.isEmpty()
+                && IntStream.range(0, orderBy.size())
+                        .allMatch(index -> orderBy.get(index).descending() == orderBy.getFirst().descending()
+                                && scope.areEquivalent(groupBy.get(index), orderBy.get(index).expression()));
+    }
+
+    List<Statement.OrderItem> listGroupOrder(List<Statement.OrderItem> orderBy) {
+        boolean descending = preservesOrder(orderBy) && orderBy.getFirst().descending();
+        return groupBy.stream().map(key -> new Statement.OrderItem(key, descending)).toList();
     }
 
     /** Returns the order that puts the value of each aggregate first, if the query has only MIN and MAX of columns. */

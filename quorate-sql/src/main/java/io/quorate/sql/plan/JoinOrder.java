@@ -3,10 +3,10 @@ package io.quorate.sql.plan;
 import io.quorate.transaction.RowLocker;
 import io.quorate.transaction.TableLayout;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -84,15 +84,25 @@ final class JoinOrder {
     }
 
     private Prefix findOrder(JoinGraph graph, Prefix start, long streamingTables) {
-        ToDoubleFunction<Prefix> fraction = order -> (order.members().getFirst().tables() & streamingTables) == 0
-                ? 1
-                : Math.min(1, ASSUMED_LIMIT / order.rowCount());
-        return listExtensions(graph, start)
-                .sorted(Comparator.comparingDouble(prefix -> prefix.getRank() * fraction.applyAsDouble(prefix)))
+        List<Prefix> orders = listExtensions(graph, start)
+                .sorted(Comparator.comparingDouble(
+                        prefix -> prefix.getRank() * estimateReadFraction(prefix, streamingTables, prefix.rowCount())))
                 .limit(MAX_FIRST_TABLE_COUNT)
                 .map(prefix -> completeOrder(graph, prefix))
-                .min(Comparator.comparingDouble(order -> order.cost() * fraction.applyAsDouble(order)))
-                .orElseThrow();
+                .toList();
+        // All orders have the same result. An order that reads a condition's index estimates it best, and lowest.
+        double resultRowCount = orders.stream().mapToDouble(Prefix::rowCount).min().orElseThrow();
+        return Collections.min(
+                orders,
+                Comparator.comparingDouble(
+                        order -> order.cost() * estimateReadFraction(order, streamingTables, resultRowCount)));
+    }
+
+    /** Returns the fraction of its rows that {@code order} reads before a LIMIT ends it. */
+    private static double estimateReadFraction(Prefix order, long streamingTables, double resultRowCount) {
+        return (order.members().getFirst().tables() & streamingTables) == 0
+                ? 1
+                : Math.min(1, ASSUMED_LIMIT / resultRowCount);
     }
 
     private Prefix completeOrder(JoinGraph graph, Prefix first) {

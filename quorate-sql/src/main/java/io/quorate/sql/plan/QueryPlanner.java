@@ -170,12 +170,12 @@ public final class QueryPlanner {
         Node where = query.selection().where();
         boolean grouped = aggregation.isGrouped();
         // A column of an enclosing query orders nothing, whichever column of a table has its name.
-        List<Statement.OrderItem> order = (grouped ? aggregation.listGroupOrder() : orderBy)
+        List<Statement.OrderItem> order = (grouped ? aggregation.listGroupOrder(orderBy) : orderBy)
                 .stream()
                         .filter(item -> !(item.expression() instanceof Node.ColumnName)
                                 || scope.findPosition(item.expression()) >= 0)
                         .toList();
-        boolean limited = limit.count() != null && !grouped;
+        boolean limited = limit.count() != null && (!grouped || aggregation.preservesOrder(orderBy));
         if (relations.size() == 1 && relations.getFirst() instanceof Relation.UserTable table) {
             TableQuery read = planTable(table.use(), order, limited);
             if (read.path().isCorrelated() || !isRepeated(referenceMark)) {
@@ -268,7 +268,7 @@ public final class QueryPlanner {
     }
 
     private boolean needsSort(boolean inputOrdered) {
-        return !orderBy.isEmpty() && (!inputOrdered || aggregation.isGrouped());
+        return !orderBy.isEmpty() && (!inputOrdered || (aggregation.isGrouped() && !aggregation.preservesOrder(orderBy)));
     }
 
     private QueryPlan assemblePlan(PlanNode input, boolean inputOrdered) {
