@@ -41,9 +41,6 @@ final class JoinGenerator {
     private final Random random;
     private int aliasCount;
 
-    /** The number of IN subqueries that enclose the text being generated. */
-    private int membershipDepth;
-
     /** The table of a write, which its queries do not read. */
     private String target = "";
 
@@ -189,12 +186,11 @@ final class JoinGenerator {
         String table =
                 chooseFrom(TABLES.stream().filter(name -> !name.equals(target)).toList());
         if (depth < MAX_DEPTH && random.nextInt(8) == 0) {
-            // MySQL's IN can match, or be NULL, although its subquery of a limited derived table has no row.
             table = "(SELECT * FROM %s%s%s)"
                     .formatted(
                             table,
                             generateWhere(List.of(table), List.of(), depth + 1),
-                            membershipDepth > 0 ? "" : chooseFrom("", " ORDER BY id LIMIT 4"));
+                            chooseFrom("", " ORDER BY id LIMIT 4"));
         }
         return new Source(table + " " + alias, List.of(alias));
     }
@@ -241,15 +237,8 @@ final class JoinGenerator {
                 "%s %s (%s)".formatted(column, chooseFrom("=", "<", ">="), generateSubquery(visible, depth, true));
             default ->
                 "%s %s (%s)"
-                        .formatted(column, chooseFrom("IN", "IN", "NOT IN"), generateMembershipQuery(visible, depth));
+                        .formatted(column, chooseFrom("IN", "IN", "NOT IN"), generateSubquery(visible, depth, false));
         };
-    }
-
-    private String generateMembershipQuery(List<String> outerAliases, int depth) {
-        membershipDepth++;
-        String query = generateSubquery(outerAliases, depth, false);
-        membershipDepth--;
-        return query;
     }
 
     private String generateSubquery(List<String> outerAliases, int depth, boolean isScalar) {

@@ -11,7 +11,7 @@ import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -103,7 +103,7 @@ final class ServerPair {
             report.addRefusal(((Outcome.Failure) actual).message());
             return actual;
         }
-        String referenceSql = removeIndexAccess(sql);
+        String referenceSql = removeMembershipLookups(removeIndexAccess(sql));
         boolean rejectedValue = prepared && LITERAL_ERRORS.stream().anyMatch(actual::hasErrorCode);
         Outcome expected = callReference(
                 sql,
@@ -146,11 +146,11 @@ final class ServerPair {
      * a temporary table or has turned an outer join into an inner one. Returns Quorate's outcome.
      */
     Outcome compareRows(String sql, boolean prepared, String context) {
-        Function<Connection, Outcome> execution = connection -> prepared
-                ? ParameterizedStatement.extractLiterals(sql).executeOn(connection)
-                : Outcome.executeStatement(connection, sql);
-        Outcome actual = execution.apply(quorate);
-        Outcome expected = callReference(sql, () -> execution.apply(mysql));
+        BiFunction<Connection, String, Outcome> execution = (connection, text) -> prepared
+                ? ParameterizedStatement.extractLiterals(text).executeOn(connection)
+                : Outcome.executeStatement(connection, text);
+        Outcome actual = execution.apply(quorate, sql);
+        Outcome expected = callReference(sql, () -> execution.apply(mysql, removeMembershipLookups(sql)));
         if ((expected instanceof Outcome.Rows first && actual instanceof Outcome.Rows second)
                 ? first.rows().equals(second.rows())
                 : expected.matches(actual)) {
@@ -313,6 +313,14 @@ final class ServerPair {
         return sql.matches("(?s)(SELECT .* FROM|DELETE FROM|UPDATE) t .*")
                 ? sql.replaceFirst(" FORCE INDEX \\(\\w+\\)", "").replaceFirst(" ", " /*+ NO_INDEX(t) */ ")
                 : sql;
+    }
+
+    /**
+     * Negates the signed integer of each IN subquery of {@link JoinGenerator} twice. MySQL's lookup of a plain column in
+     * the automatic index of a derived table can match rows that fail the subquery's conditions.
+     */
+    private static String removeMembershipLookups(String sql) {
+        return sql.replaceAll(" IN \\(SELECT (x\\d+\\.)", " IN (SELECT - -$1");
     }
 
     /**

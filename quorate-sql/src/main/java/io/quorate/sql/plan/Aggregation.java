@@ -115,13 +115,17 @@ final class Aggregation {
                 && orderBy.size() <= groupBy.size()
                 && volatileKeys.isEmpty()
                 && IntStream.range(0, orderBy.size())
-                        .allMatch(index -> orderBy.get(index).descending() == orderBy.getFirst().descending()
-                                && scope.areEquivalent(groupBy.get(index), orderBy.get(index).expression()));
+                        .allMatch(index -> orderBy.get(index).descending()
+                                        == orderBy.getFirst().descending()
+                                && scope.areEquivalent(
+                                        groupBy.get(index), orderBy.get(index).expression()));
     }
 
     List<Statement.OrderItem> listGroupOrder(List<Statement.OrderItem> orderBy) {
         boolean descending = preservesOrder(orderBy) && orderBy.getFirst().descending();
-        return groupBy.stream().map(key -> new Statement.OrderItem(key, descending)).toList();
+        return groupBy.stream()
+                .map(key -> new Statement.OrderItem(key, descending))
+                .toList();
     }
 
     /** Returns the order that puts the value of each aggregate first, if the query has only MIN and MAX of columns. */

@@ -91,7 +91,8 @@ final class JoinOrder {
                 .map(prefix -> completeOrder(graph, prefix))
                 .toList();
         // All orders have the same result. An order that reads a condition's index estimates it best, and lowest.
-        double resultRowCount = orders.stream().mapToDouble(Prefix::rowCount).min().orElseThrow();
+        double resultRowCount =
+                orders.stream().mapToDouble(Prefix::rowCount).min().orElseThrow();
         return Collections.min(
                 orders,
                 Comparator.comparingDouble(

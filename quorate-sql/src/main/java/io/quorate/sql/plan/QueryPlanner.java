@@ -268,7 +268,8 @@ public final class QueryPlanner {
     }
 
     private boolean needsSort(boolean inputOrdered) {
-        return !orderBy.isEmpty() && (!inputOrdered || (aggregation.isGrouped() && !aggregation.preservesOrder(orderBy)));
+        return !orderBy.isEmpty()
+                && (!inputOrdered || (aggregation.isGrouped() && !aggregation.preservesOrder(orderBy)));
     }
 
     private QueryPlan assemblePlan(PlanNode input, boolean inputOrdered) {
