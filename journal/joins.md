@@ -42,8 +42,8 @@ A first run of `JoinDifferentialIT` with 60 seeds had 4 differences in 16,426 st
 | Form | MySQL | The test |
 |---|---|---|
 | A semijoin in the `ON` clause of an outer join | 32 rows, and 12 with `semijoin=off`. The fifth had this form. | Turns semijoins off |
-| `NULL NOT IN` a correlated subquery of a derived table with `LIMIT` | NULL, although `COUNT(*)` of the subquery is 0 | Has no such `LIMIT` in subqueries |
-| A `DATETIME` looked up in an automatic index of dates | Ignores the time in `INSERT ... SELECT`, and not in the same `SELECT` | Has only midnights; `JoinPlanTest` has the case |
+| `IN` a subquery of a materialized derived table | Matches, or is NULL, although the subquery has no row | Gives MySQL an equivalent expression ([review](checks/joins.md)) |
+| A `DATETIME` looked up in an automatic index of dates | Ignores the time in `INSERT ... SELECT`, and not in the same `SELECT` | Generates it; it has not recurred |
 
 Four recorded replies of 1235 in `RecordedStatementTest` (`queries.sql`, `insert-select.sql`) were replaced with MySQL's answers.
 
@@ -67,6 +67,21 @@ Four recorded replies of 1235 in `RecordedStatementTest` (`queries.sql`, `insert
 
 The short queries differ by the 250 µs that the point read does too, probably its confirmation by a majority; new-order's join adds nothing measurable.
 The hash join remains the worst gap. Its two scans take 120 ms, and the rest is not explained; the retained rows are objects that each young collection copies.
+
+## Queries of ORMs
+
+32 handwritten queries in the forms of Django and Hibernate, on 50,000 customers, 200,000 orders and 400,000 lines, all gave MySQL's rows.
+Milliseconds, the range of three alternating runs **on a loaded machine**; a point read took 5 ms in this cold state:
+
+| Query | Before | After | MySQL | Change |
+|---|---|---|---|---|
+| `annotate(Count())`, a page by key | 1,194-1,213 | 6-18 | 1-5 | Groups whose keys begin with `ORDER BY` are not sorted, so `LIMIT` ends the scan |
+| A page of lines, filtered by their order's customer | 203-226 | 6-19 | 2-8 | All join orders share the lowest estimate of the result, which decides how early `LIMIT` ends a scan |
+| `EXISTS` with a selective subquery | 1,254-1,376 | | 2-14 | None |
+| One row of a derived table; of a union | 114-139; 296-403 | | 1-5 | None |
+
+Rewriting `EXISTS` to `IN` was considered and not built. A restricted subquery is assumed to have 20 rows, so one with millions would be read whole
+for a small outer table. It needs a probe of the subquery's size at execution.
 
 ## Open
 

@@ -19,7 +19,9 @@ list for table locks, role, epoch and confirmation. The planner gets a table onl
 reaches rows only through a `TableUse`, so the two steps cannot disagree. The second step enters the gates in id order and opens the snapshot.
 
 The modes follow InnoDB: a locking clause covers its own `FROM` clause; `UPDATE` and `INSERT ... SELECT` lock their sources only at `REPEATABLE READ`;
-`DELETE` and `INSERT ... VALUES` always do. `SET` and `DO` differ on purpose and read a snapshot, so that they work on replicas and for readers.
+`DELETE` and `INSERT ... VALUES` always do. So do `SET` and `DO`. They first read a snapshot, to work on replicas and for readers, which lost an update
+computed from `SET @n = (SELECT ...)`. Sessions that cannot lock keep the snapshot only in autocommit, where the locks would end with the statement.
+A locked value can be a pending image, so it is assigned after its confirmation, on a worker: a restart would need a new confirmation each time.
 
 ## When the snapshot opens
 
