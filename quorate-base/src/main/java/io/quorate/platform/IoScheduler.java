@@ -39,7 +39,6 @@ public final class IoScheduler implements IoBudget {
     private static final int SHARED_REQUEST_BYTES = 128 << 10;
 
     private final LongSupplier nanoClock;
-    private final ReadDepthLimit readDepth;
     private final MeanLatency syncLatency = new MeanLatency();
     private final MeanLatency readLatency = new MeanLatency();
     private double bytesPerSecond = INITIAL_BYTES_PER_SECOND;
@@ -50,11 +49,6 @@ public final class IoScheduler implements IoBudget {
     private volatile @Nullable String throttleReason;
 
     public IoScheduler(LongSupplier nanoClock) {
-        this(nanoClock, ReadDepthLimit.PROCESS);
-    }
-
-    IoScheduler(LongSupplier nanoClock, ReadDepthLimit readDepth) {
-        this.readDepth = readDepth;
         this.nanoClock = nanoClock;
         intervalStartNanos = nanoClock.getAsLong();
         nextRequestNanos = intervalStartNanos;
@@ -81,10 +75,7 @@ public final class IoScheduler implements IoBudget {
         reservedBytes += weightedBytes;
         long nowNanos = nanoClock.getAsLong();
         long delayNanos = Math.max(nextRequestNanos - nowNanos, -BURST_NANOS);
-        // The latencies show a stalled device only after an interval, and lower the rate only after several.
-        double rate =
-                readDepth.isCongested() ? Math.min(bytesPerSecond, (double) MIN_BYTES_PER_SECOND) : bytesPerSecond;
-        nextRequestNanos = nowNanos + delayNanos + (long) (weightedBytes / rate * SECONDS.toNanos(1));
+        nextRequestNanos = nowNanos + delayNanos + (long) (weightedBytes / bytesPerSecond * SECONDS.toNanos(1));
         return Math.max(0, delayNanos);
     }
 

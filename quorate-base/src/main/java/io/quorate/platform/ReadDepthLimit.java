@@ -43,9 +43,4 @@ public final class ReadDepthLimit {
             busyReaderCount--;
         }
     }
-
-    /** Returns whether so many reads are in flight that the device is probably not keeping up with them. */
-    synchronized boolean isCongested() {
-        return 2 * totalDepth >= maxDepth;
-    }
 }

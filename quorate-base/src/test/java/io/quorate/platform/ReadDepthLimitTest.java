@@ -3,14 +3,12 @@ package io.quorate.platform;
 import static io.quorate.platform.ReadDepthLimit.MIN_READER_DEPTH;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.quorate.platform.IoBudget.Kind;
 import java.util.Arrays;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 final class ReadDepthLimitTest {
     private static final int QUEUE_CAPACITY = 256;
-    private static final long SECOND = 1_000_000_000;
 
     private final ReadDepthLimit limit = new ReadDepthLimit(QUEUE_CAPACITY);
 
@@ -33,17 +31,5 @@ final class ReadDepthLimitTest {
 
         Arrays.stream(depths).forEach(depth -> limit.releaseReads(depth, 0));
         assertThat(limit.acquireReads(0, 1000)).isEqualTo(QUEUE_CAPACITY / 2);
-    }
-
-    @Test
-    void backgroundWorkRunsAtTheFloorOnlyWhileReadsAreCongested() {
-        IoScheduler scheduler = new IoScheduler(() -> 0, limit);
-        long rate = scheduler.getBytesPerSecond();
-        int depth = limit.acquireReads(0, QUEUE_CAPACITY / 4);
-        scheduler.reserveBytes(Kind.WRITE, IoScheduler.MIN_BYTES_PER_SECOND);
-        limit.releaseReads(1, depth - 1);
-
-        assertThat(scheduler.reserveBytes(Kind.WRITE, rate)).isEqualTo(SECOND);
-        assertThat(scheduler.reserveBytes(Kind.WRITE, rate)).isEqualTo(2 * SECOND);
     }
 }
