@@ -30,7 +30,7 @@ A limit on compactions was therefore not tried a fourth time. Only another prima
 | Finding | Change | Its own gain |
 |---|---|---|
 | Six loops may each have 128 reads in flight, and the device's queue takes 256. The loops blocked in `io_submit`, with their cached statements, and fsyncs queued behind the reads. | `ReadDepthLimit` divides half of `nr_requests` among the busy readers. Each may always have two, so no reader has to wake another. | Not timed. Nodes that share a device can still fill its queue together. |
-| The scheduler needs about a second to get from 400 MiB/s to its floor. | Credit costs the floor's price while a quarter of the queue holds cold reads. | Not timed |
+| The scheduler needs about a second to get from 400 MiB/s to its floor. | In `60453589`, credit cost the floor's price while a quarter of the queue held cold reads. **Removed again.** | None; see below |
 | Two replicas discarded 1.7 and 1.9 GiB/s in a second in which the thread that deletes log segments was blocked; their read latency tripled. The last link to a replaced table file, and a sorted run, were also freed at once. | `FileDeleter` unlinks the file, and truncates it by 2 MiB with pauses of twice each step's time. It stops pausing when space is low. | Below |
 | With `--cold`, a build saw enough memory and used the page cache. The kernel's read-ahead then sent requests of up to 4 MiB (a trace of `block_bio_queue`). | A disk-bound store builds with direct I/O. | Not timed. The run at full size was already direct. |
 
@@ -44,8 +44,27 @@ One thread reads 4 KiB at random while eight files of 64 MiB are deleted. Three 
 
 The probe in [disk-scheduler.md](disk-scheduler.md) had found deletions at a moderate rate harmless. The mean rate does not matter: one large file is one stall.
 
+The price by queue depth was a mistake. The worker reports 1 MiB at a time, so a report that met a short burst of reads cost 31 ms instead of 3. The depth also counts reads that a preempted loop has yet to collect.
+In the one run at full size that had it, three of four replicas scanned half as fast as before, with no better latency. Those were other machines with more stolen time, so the cause is likely but not proven.
+
 Rejected: `RWF_NOWAIT` ([it failed](asynchronous-reads.md#rwf_nowait-failed)); a fixed share of the queue for each loop, which would leave two active loops of twelve with 20 reads; and a queue of open, unlinked files,
 all of which a killed node would free before its sockets close.
+
+## Open: the usual tail is mostly a wait for a processor
+
+Kernel traces of a primary at full size (`20ab180b`), 3 s each, summarized by `bin/find-stalls` (`3d309c4f`). That host withheld about two cores during the scan, and tracing has a cost, so the sums are high. Count and sum in ms:
+
+| Stall | Before the migration | During the scan |
+|---|---|---|
+| A runnable SQL loop waits over 1.5 ms behind another loop | 106; 245 | 160; 382 |
+| Behind apply | 56; 138 | 102; 296 |
+| Behind the machine's network daemon | 34; 76 | 70; 169 |
+| Behind a compaction or the worker | 13; 30 | 7; 17 |
+| A loop sleeps over 3 ms in a safepoint | 19; 98 | 26; 200 |
+| The device completes nothing for 3 ms | 2; 17 | 13; 52 |
+
+For 77 and 88% of the time that loops waited beyond 0.5 ms, another processor was idle. So the kernel stacks the busy foreground threads on one processor, and the phase `disk_read` includes a loop's wait to collect a finished read.
+**The guess that this phase meant the disk was wrong.** Disjoint processor sets for the loops and apply are the next thing to try. Loops that are only half busy (`df0f6053`) were prepared, but not run.
 
 ## The zeros of a retained log
 
