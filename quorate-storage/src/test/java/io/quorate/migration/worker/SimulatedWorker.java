@@ -100,10 +100,6 @@ final class SimulatedWorker {
     }
 
     /** Includes the tasks that wait to be recorded after an earlier one. */
-    long countFinishedTasks() {
-        return recordedTaskCount + finishedTasks.size();
-    }
-
     boolean hasProcess() {
         return exists;
     }

@@ -65,13 +65,16 @@ class TaskDispatcherTest {
 
         // The node also makes up for the 0.75 s by which it has waited longer for the tasks in the worker.
         assertThat(measureProcessors(ofSeconds(5))).isBetween(FLOOR_PROCESSOR_COUNT, 1.2 * FLOOR_PROCESSOR_COUNT);
-        // A finished task is recorded only after all earlier ones, so this also fails if the oldest stays in the
-        // worker.
-        long previousCount = simulation.recordedTaskCount;
-        simulation.runFor(ofMinutes(1));
-        assertThat((simulation.recordedTaskCount - previousCount) * TASK_NANOS / 60e9)
-                .isGreaterThan(0.9 * FLOOR_PROCESSOR_COUNT);
+        assertThat(measureProcessors(ofMinutes(1))).isGreaterThan(0.9 * FLOOR_PROCESSOR_COUNT);
         assertThat(simulation.failureCount > 0).isEqualTo(condition.activity() != Activity.RUNNABLE);
+    }
+
+    @Test
+    void addsOnlyWhatTheWorkerLacksFromTheStartOfTheBuild() {
+        simulation.condition = new Condition(0.5, Activity.RUNNABLE);
+        simulation.runFor(ofMinutes(1));
+
+        assertThat(simulation.nodeTaskIds.size() * TASK_NANOS / 60e9).isBetween(0.25, 0.35);
     }
 
     @Test
@@ -140,10 +143,10 @@ class TaskDispatcherTest {
         simulation.assertNothingRemains();
     }
 
-    /** Returns the processors whose work is complete. */
+    /** Returns the processors whose work the build has recorded. A task is recorded only after all earlier ones. */
     private double measureProcessors(Duration duration) {
-        long previousCount = simulation.countFinishedTasks();
+        long previousCount = simulation.recordedTaskCount;
         simulation.runFor(duration);
-        return (double) (simulation.countFinishedTasks() - previousCount) * TASK_NANOS / duration.toNanos();
+        return (double) (simulation.recordedTaskCount - previousCount) * TASK_NANOS / duration.toNanos();
     }
 }
