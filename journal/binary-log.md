@@ -76,6 +76,13 @@ At 15,000 writes/s, two runs of `BinlogBenchmark` had a lag of 14 ms at the medi
 
 Until the log reaches its budget, each segment is a new file that is first filled with zeros, which doubles the bytes written for the log.
 
+At 30,000 writes/s (6f51e07b, `-Dseconds=6`, three alternating runs on a dedicated machine whose host was busy), retention had no visible cost in latency. The runs with it include the catch-up.
+
+| `-DretentionHours` | Catch-up, rows/s | Lag p99, ms | Write p99 alone, ms | With a consumer, ms | MiB written by five nodes |
+|---|---|---|---|---|---|
+| 0 | | 24; 23; 23 | 14.0; 4.5; 19.9 | 6.6; 5.7; 6.0 | 2,371; 3,052; 3,025 |
+| 24 | 152,000; 85,000; 118,000 | 39; 23; 19 | 15.4; 5.6; 4.6 | 19.7; 6.2; 6.5 | 3,738; 3,981; 4,003 |
+
 ## mysqldump
 
 With `gtid_mode=ON`, `mysqldump --single-transaction` takes the global read lock, which readers, writers and replicas refuse. Those two roles therefore see `OFF`.

@@ -54,6 +54,19 @@ The same with `--no-verify --no-control`, before (836639a9) and with the floors 
 
 Each commit broke the window in three runs of four, and the floors finished sooner in every pair. The third run also had an apply lag p99 of 2.0 s.
 
+The first command again, after asynchronous reads, the disk scheduler and the binary log. **This is a regression of 34% in the median, on a quiet host:**
+
+| Commit | Rows/s | Write p99 before → during, ms | Read p99 during, ms | Failover gap, ms | Failed limits | Written, GiB | Withheld, s |
+|---|---|---|---|---|---|---|---|
+| e264f3f8 | 242,856 | 7.1 → 17.8 | 7.6 | 103 | Ratio 2.5 | 24.0 | 13.0 |
+| 88eb9060 | 203,460 | 6.5 → 19.4 | 7.1 | 108 | Ratio 3.0; write window 25.2 ms; apply lag 1.8 s | 26.6 | 0.7 |
+| e264f3f8 | 265,213 | 6.5 → 13.6 | 7.0 | 133 | Ratio 2.1 | 22.9 | 0.8 |
+| 88eb9060 | 170,618 | 5.8 → 15.6 | 9.1 | 265 | Ratio 2.7 | 27.4 | 0.6 |
+| e264f3f8 | 268,854 | 5.8 → 15.8 | 6.6 | 113 | Ratio 2.7 | 22.6 | 0.7 |
+| 88eb9060 | 175,604 | 6.7 → 19.5 | 5.9 | 287 | Ratio 2.9; write window 220 ms; apply lag 1.7 s; cut-over gap 29 ms | 27.3 | 0.8 |
+
+All six were correct, none void and none valid. "Written" is the device's counter over the whole command.
+
 ## Ten million rows, on the disk and in memory
 
 `probes/trace-main-job --no-faults --no-verify --rows 10000000 --cool-down 2s --dir DIRECTORY`. The script, which is in these commits
@@ -86,7 +99,23 @@ The same with `--cool-down 10s`, on the disk. a4605cdf was built after `probes/w
 
 The host was overloaded throughout, and more so in the unpaced runs, so this series shows no gain. Pacing did not prevent the collapse.
 
+## Ten million rows, with the corrected disk scheduler
+
+`bin/measure-disk --rows 10000000 --no-faults --no-verify --no-control --warm-up 12s --cool-down 5s`, a script of these commits. Both are a586f435, without and with the [scheduler's limit](disk-scheduler.md).
+
+| Commit | Limit | Rows/s | Write p99 before → during, ms | Load completed | Withheld, s |
+|---|---|---|---|---|---|
+| c24d3298 | Off | 184,578 | 124 → failed requests | 92% | 9.7 |
+| 7387e057 | On | No result: the series' timeout of 180 s was too short | | | 17.9 |
+| c24d3298 | Off | 201,391 | 450 → 15,838 | 98% | 11.7 |
+| 7387e057 | On | 202,284 | 256 → 9,496 | At least 99% | 4.8 |
+| c24d3298 | Off | 215,346 | 71 → failed requests | 88% | 1.4 |
+| 7387e057 | On | 187,588 | 277 → 6,581 | At least 99% | 3.5 |
+
+The limit shortens the collapse at the same rate, and does not prevent it. Both sides wrote 360 to 590 MiB/s in the 12 s before the migration, where 3811d52e had written 190 to 370 on another machine,
+with a write p99 of 6 to 11 ms. So the limit is not the cause of that difference.
+
 ## What went wrong
 
 Omitting the warm-up run was meant to save time, since each run starts new processes. But the first run was the most disturbed one in
-all three series, and it always belongs to the older commit. That flatters the newer one: read the withheld time before comparing ranges.
+the first three series, and it always belongs to the older commit. That flatters the newer one: read the withheld time before comparing ranges.
