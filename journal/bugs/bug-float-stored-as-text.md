@@ -1,9 +1,9 @@
-# A FLOAT is stored in a string column with six digits
+# A FLOAT is generated as text with six digits
 
-Open. `INSERT INTO s (v) SELECT f FROM t` stores `0.1` in a `VARCHAR(50)` for a `FLOAT` of 0.1, and MySQL 8.4 stores `0.10000000149011612`.
-MySQL formats the value as a double that fits the column, except that it copies a column to `TEXT` with six digits.
+Open for stored expressions. For a `FLOAT` of 0.1, a generated `VARCHAR(50)` holds `0.1`, and in MySQL 8.4 `0.10000000149011612`.
+MySQL formats the value as a double that fits the column, except that it copies a column to `TEXT` or `BLOB`, and converts one in `ALTER TABLE`, with six digits.
 
-`AssignmentConversion.convertSource` passes the `FLOAT` on unchanged. Generated columns use it too, so a fix must keep the values that they have
-stored, and needs a group version. A scalar subquery already gets error 1235 there.
+Statements follow that rule (`AssignmentConversion.convertStatementSource`). Stored expressions must keep the values that they have stored, so their fix needs
+a new `ConversionVersion`.
 
 Test: `FloatAssignmentTest`.

@@ -23,7 +23,7 @@ public final class AssignmentConversion {
                 output.getKind() == TypeKind.JSON && output.evaluator() instanceof Evaluator.Converted;
         Expression source = output.withEvaluator(isConvertedJson ? new Evaluator.Converted(value) : value);
         if (!convertsTemporalToNumber(output, target)) {
-            return convertSource(source, target);
+            return convertSource(widenFloatForString(source, output.isTableColumn(), target), target);
         }
         if ((mayUseTemporaryTable && !output.isTableColumn())
                 || output.evaluator() instanceof Evaluator.TemporalQueryResult) {
@@ -34,6 +34,12 @@ public final class AssignmentConversion {
             return convertSource(source.mapEvaluator(Evaluator.SelectedAlternative::new), target);
         }
         return copiesColumn(output) ? convertSource(source, target) : source;
+    }
+
+    /** Like {@link #convertSource}, with the rules that stored expressions lack because their results must not change. */
+    public static Expression convertStatementSource(Expression source, ColumnType target) {
+        refuseFloatQueryAsString(source, target);
+        return convertSource(widenFloatForString(source, source.isTableColumn(), target), target);
     }
 
     public static Expression convertSource(Expression source, ColumnType target) {
@@ -78,6 +84,14 @@ public final class AssignmentConversion {
                 && target.kind().isString()) {
             throw SqlException.unsupported("storing the FLOAT of a subquery in a string column without CAST");
         }
+    }
+
+    /** MySQL stores a FLOAT with the digits of a DOUBLE, unless it copies a column to a TEXT or BLOB. */
+    private static Expression widenFloatForString(Expression source, boolean isTableColumn, ColumnType target) {
+        boolean isWidened = source.getKind() == TypeKind.FLOAT
+                && target.kind().isString()
+                && !(isTableColumn && target.kind().isLargeObject());
+        return isWidened ? Conversions.toDouble(source) : source;
     }
 
     private static boolean copiesColumn(Expression source) {

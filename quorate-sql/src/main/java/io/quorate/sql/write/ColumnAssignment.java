@@ -109,7 +109,7 @@ record ColumnAssignment(int position, @Nullable Evaluator source) {
             // Coercion accepts any value, so the plan does not depend on the type of this parameter.
             case Node.Parameter(int index) -> (_, context) -> context.getParameter(index);
             default ->
-                AssignmentConversion.convertSource(
+                AssignmentConversion.convertStatementSource(
                                 binder.bindNode(value),
                                 targets.bindColumn(position).type())
                         .evaluator();
