@@ -86,7 +86,7 @@ The slow state is a plateau: after some GB at 1,000 MiB/s, the device accepts 39
 - The nodes wrote 3 to 4 GiB more before the migration. The likely cause is the limit on compactions, which moved work out of the bulk load and [made it larger](compaction-cost.md#the-backlog-of-a-bulk-load).
   A backlog of 10 s was debt after all. It is the third limit on compactions that has failed, and is removed.
 - Five floors of 32 MiB/s, with the logs and compactions, exceed the plateau, and at the floor the baseline accepted the slow fsyncs within seconds. The floor is now 8 MiB/s while fsyncs take four times their baseline and 4 ms more,
-  and the baseline rises by at most 2% an interval while paced work runs. `IoSchedulerTest` therefore gives a lasting rise of 40 times 30 s to be accepted, not 20.
+  and the baseline rises by at most 2% an interval while paced work runs. `IoSchedulerTest` therefore gives a lasting rise of 40 times 24 s to be accepted, not 20.
 
 **The corrections did not cure it.** The same benchmark with `a586f435` (`7387e057`), and with its limit removed (`c24d3298`), alternating. One run with the limit exceeded the operator's timeout of 180 s.
 

@@ -112,3 +112,24 @@ A ran on one set of machines, B and C on another. Each column is one run. The ho
 5. **The worker does not get the idle time.** Its threads wait for a core longer than they run, while two cores idle. The fastest replica did 700,000 rows/s.
 
 **Wrong guess, again.** Once a miss is cheap, the primary is last, as with a cached table. In C a majority was ready 22 s before the cut-over, and in B 11 s. "Replicas first" is worth trying after all.
+
+### Three more runs with faults
+
+One set of machines with a round trip of 3 ms; the first primary's machine was replaced after D. These hosts were busier, so the columns do not compare the commits. None was valid, and only F was verified: all rows were right on four nodes.
+
+| | D: 20ab180b | E: 46bae35e | F: f87d35b1 |
+|---|---|---|---|
+| Differs by | Unique-key filters on replicas; the build drops to its floor while reads queue; logs of the compiler and two kernel traces | No such floor; `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` | No such floor; more event loops during a build |
+| **Time; rows/s** | 231 s; 138,532 | 94 s; 340,103 | 114 s; 281,542 |
+| Ready: first; third; the new primary | 136; 159; 231 s | 45; 94; 45 s | 74; 114; 114 s |
+| Write p99 before → during, ms | 451 → 6,614 | 34 → 121 | 265 → 1,037 |
+| Read p99 before → during, ms | 12 → 76 | 957 → 12,650 | 50 → 3,230 |
+| Write gap at the kill; recovery | 276 ms; 9 s | 248 ms; **about 2 s** | 262 ms; 10 s |
+| Most that a host withheld from a node, cores | 2.0 | 1.0 | 3.1 |
+
+- **In E the new primary had finished its build.** Its quick recovery may come from that or from the compiler options, which stay off.
+- **In D a majority waited 72 s for the new primary,** whose writes fell to 16,000 a second during its merge. No switchover followed, because `CutOverDecider` tolerates a primary that takes twice as long as the replicas.
+- **A left-out node makes a run invalid.** In F one needed 50 s after the cut-over, lagged by 25 s and refused 174 reads. In E one had not finished 15 s after it.
+- **The client machines need watching too.** In F their hosts withheld up to 62% of their processor time, which the benchmark's check of its send delay did not show. They were not sampled in E, whose read backlog was that of one reader.
+
+Next: switch over to a ready replica early, prefer one in a failover, shorten a left-out node's merge, and give the primary's threads [processors of their own](disk-stalls.md). The worker has not been compared with a build in the node on separate machines.
