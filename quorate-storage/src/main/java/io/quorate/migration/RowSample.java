@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.quorate.store.Cursor;
 import io.quorate.store.Keyspace;
+import io.quorate.store.KeyspaceView;
 import io.quorate.store.ReadView;
-import io.quorate.store.bulk.KeyspaceView;
 import io.quorate.store.bulk.RangeSplitter;
 import io.quorate.store.entry.KeyRange;
 import java.io.IOException;

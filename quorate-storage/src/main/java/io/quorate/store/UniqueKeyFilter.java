@@ -5,7 +5,6 @@ import io.quorate.platform.FileAccess;
 import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.TableDefinition;
 import io.quorate.schema.codec.KeyCodec;
-import io.quorate.store.bulk.StoredKeyScanner;
 import io.quorate.store.payload.StoreException;
 import java.util.Arrays;
 import java.util.Objects;

@@ -8,7 +8,6 @@ import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.TableDefinition;
 import io.quorate.schema.codec.RowCodec;
 import io.quorate.schema.value.Text;
-import io.quorate.store.bulk.KeyspaceView;
 import io.quorate.store.catalog.CatalogChange;
 import io.quorate.store.entry.EntryCursor;
 import io.quorate.store.entry.KeyRange;

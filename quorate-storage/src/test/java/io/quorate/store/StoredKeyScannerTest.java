@@ -3,7 +3,6 @@ package io.quorate.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.platform.FileAccess;
-import io.quorate.store.bulk.StoredKeyScanner;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;

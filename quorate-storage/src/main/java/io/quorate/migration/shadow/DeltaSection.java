@@ -3,7 +3,7 @@ package io.quorate.migration.shadow;
 import io.quorate.base.ByteWriter;
 import io.quorate.store.Batch;
 import io.quorate.store.Keyspace;
-import io.quorate.store.bulk.KeyspaceView;
+import io.quorate.store.KeyspaceView;
 import io.quorate.store.entry.EntryCursor;
 import io.quorate.store.entry.KeyRange;
 import java.io.IOException;

@@ -2,8 +2,8 @@ package io.quorate.migration.shadow;
 
 import io.quorate.migration.shadow.ShadowLayout.Part;
 import io.quorate.store.Keyspace;
+import io.quorate.store.KeyspaceView;
 import io.quorate.store.ReadView;
-import io.quorate.store.bulk.KeyspaceView;
 import io.quorate.store.entry.EntryCursor;
 import io.quorate.store.entry.KeyRange;
 import java.io.IOException;

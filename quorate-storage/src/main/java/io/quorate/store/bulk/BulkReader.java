@@ -1,6 +1,8 @@
 package io.quorate.store.bulk;
 
 import io.quorate.store.Keyspace;
+import io.quorate.store.KeyspaceCursor;
+import io.quorate.store.KeyspaceView;
 import io.quorate.store.ReadView;
 import io.quorate.store.Store;
 import io.quorate.store.WriteTracker;

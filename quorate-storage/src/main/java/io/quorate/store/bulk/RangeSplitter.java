@@ -1,6 +1,8 @@
 package io.quorate.store.bulk;
 
+import io.quorate.store.KeyspaceCursor;
 import io.quorate.store.KeyspaceIterator;
+import io.quorate.store.KeyspaceView;
 import io.quorate.store.entry.KeyRange;
 import java.io.IOException;
 import java.math.BigInteger;

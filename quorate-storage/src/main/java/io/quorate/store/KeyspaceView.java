@@ -1,8 +1,5 @@
-package io.quorate.store.bulk;
+package io.quorate.store;
 
-import io.quorate.store.Keyspace;
-import io.quorate.store.KeyspaceIterator;
-import io.quorate.store.ReadView;
 import io.quorate.store.entry.EntryCursor;
 import io.quorate.store.entry.KeyRange;
 import org.rocksdb.ReadOptions;
@@ -17,7 +14,7 @@ public record KeyspaceView(Keyspace keyspace, Snapshot snapshot) {
     }
 
     /** Opens an iterator that keeps its reads out of the block cache. */
-    KeyspaceIterator openIterator(KeyRange range, ReadTier tier) {
+    public KeyspaceIterator openIterator(KeyRange range, ReadTier tier) {
         ReadOptions options =
                 new ReadOptions().setSnapshot(snapshot).setFillCache(false).setReadTier(tier);
         return new KeyspaceIterator(keyspace, options, range.start(), range.end());

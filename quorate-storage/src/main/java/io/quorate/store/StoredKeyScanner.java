@@ -1,8 +1,6 @@
-package io.quorate.store.bulk;
+package io.quorate.store;
 
 import io.quorate.platform.FileAccess;
-import io.quorate.store.Keyspace;
-import io.quorate.store.ReadView;
 import io.quorate.store.entry.EntryCursor;
 import io.quorate.store.entry.KeyRange;
 import io.quorate.store.entry.LiveEntryCursor;
@@ -17,7 +15,7 @@ import org.rocksdb.ReadTier;
 
 /**
  * Lists every key of a keyspace, and perhaps some that were deleted since the last flush, which suits a Bloom filter.
- * It reads the table files directly, and unlike {@link BulkReader} needs no help from apply.
+ * It reads the table files directly, and unlike {@code BulkReader} needs no help from apply.
  */
 public final class StoredKeyScanner {
     private StoredKeyScanner() {}

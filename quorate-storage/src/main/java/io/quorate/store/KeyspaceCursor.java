@@ -1,6 +1,5 @@
-package io.quorate.store.bulk;
+package io.quorate.store;
 
-import io.quorate.store.KeyspaceIterator;
 import io.quorate.store.entry.EntryCursor;
 import io.quorate.store.entry.KeyRange;
 import java.io.IOException;
@@ -8,16 +7,16 @@ import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDBException;
 
 /** Reads a key range through a RocksDB iterator, without allocating for each entry. */
-final class KeyspaceCursor extends EntryCursor {
+public final class KeyspaceCursor extends EntryCursor {
     private final KeyspaceIterator iterator;
     private boolean started;
 
-    KeyspaceCursor(KeyspaceView view, KeyRange range, ReadTier tier) {
+    public KeyspaceCursor(KeyspaceView view, KeyRange range, ReadTier tier) {
         iterator = view.openIterator(range, tier);
         iterator.seekToFirst();
     }
 
-    static boolean hasEntry(KeyspaceIterator iterator) throws IOException {
+    public static boolean hasEntry(KeyspaceIterator iterator) throws IOException {
         try {
             return iterator.hasEntry();
         } catch (RocksDBException e) {
