@@ -13,6 +13,7 @@ import io.quorate.cluster.admin.NodeApi;
 import io.quorate.cluster.security.Credentials;
 import io.quorate.node.Node;
 import io.quorate.node.NodeOptions;
+import io.quorate.platform.AddressSpaceHolder;
 import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -47,6 +48,9 @@ public final class NodeCommand {
 
         @Override
         protected AutoCloseable startServer(ClusterConfig cluster, Credentials credentials, NodeConfig node) {
+            if (Boolean.getBoolean("quorate.memory.holder")) {
+                AddressSpaceHolder.startProcess();
+            }
             return Node.start(new NodeOptions(
                     node,
                     cluster,
