@@ -39,10 +39,13 @@ final class BuildPipeline {
      * Builds the shadow table and keeps it ready. Ends only with an exception, on cancellation or failure.
      *
      * @param unmergedResults the value of {@link Capture#restoreTasks}
-     * @param stateFlush the job that makes the attempt durable, which only a build without a row limit overlaps with its scan
+     * @param stateFlush the job that makes the attempt durable. Until it ends, only the node can read the source, so only
+     *     a build without a worker process or a row limit overlaps it with its scan.
      */
     void run(List<TaskResult> unmergedResults, CompletableFuture<Boolean> stateFlush) throws IOException {
-        if (environment.throttle().getMaxRowsPerSecond() > 0) {
+        boolean usesWorker = !Boolean.getBoolean("x.old") && !environment.throttle().isUrgent()
+                && environment.taskRunner().canUseWorker(context.keyspaces().source().estimateBytes());
+        if (usesWorker || environment.throttle().getMaxRowsPerSecond() > 0) {
             context.workers().awaitAll(List.of(stateFlush));
         }
         environment.throttle().setFileAccess(context.selectFileAccess());
