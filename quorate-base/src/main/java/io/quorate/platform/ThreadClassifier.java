@@ -101,7 +101,7 @@ final class ThreadClassifier {
             case KEY_SCANNER_NAME, "warm-up" -> SchedulingClass.BATCH;
             case COMPACTION_NAME ->
                 applyFloor(compactionFloor, canLowerPriority ? SchedulingClass.IDLE : SchedulingClass.BULK);
-            case "rocksdb:high", "C2 CompilerThre" -> canLowerPriority ? SchedulingClass.BATCH : SchedulingClass.BULK;
+            case "rocksdb:high", "C2 CompilerThre" -> canLowerPriority && !Boolean.getBoolean("x.bulk") ? SchedulingClass.BATCH : SchedulingClass.BULK;
             case "apply", "apply-writer", "store-maintenan", "log-reader", "C1 CompilerThre", HANDSHAKE_NAME ->
                 SchedulingClass.BULK;
             default -> SchedulingClass.NORMAL;

@@ -39,6 +39,8 @@ public final class WriteSizeEstimator {
     /** A meter refers to the last rows that it has measured, so larger entries use meters that no thread keeps. */
     private static final int MAX_RETAINED_PAYLOAD_BYTES = 8 << 10;
 
+    private static final boolean SKIPS_BUILDS = Boolean.getBoolean("x.nometer");
+
     private final Supplier<Catalog> catalog;
     private final LongFunction<Optional<Migration>> queueHeadFinder;
 
@@ -77,7 +79,7 @@ public final class WriteSizeEstimator {
     }
 
     private TableMeter getMeter(TableDefinition table, Map<Long, TableMeter> meters) {
-        Migration migration = queueHeadFinder.apply(table.id()).orElse(null);
+        Migration migration = SKIPS_BUILDS ? null : queueHeadFinder.apply(table.id()).orElse(null);
         MigrationPlan plan =
                 migration != null && migration.stage() instanceof Stage.Running running ? running.plan() : null;
         TableMeter meter = meters.get(table.id());

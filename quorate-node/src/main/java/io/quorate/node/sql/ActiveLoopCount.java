@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class ActiveLoopCount {
     /** With one loop, a slow statement would delay every client. */
-    private static final int MIN_COUNT = 2;
+    private static final int MIN_COUNT = Integer.getInteger("x.loops", 2);
 
     /** Longer than a garbage collection and its backlog, which more loops would not shorten. */
     static final long SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);

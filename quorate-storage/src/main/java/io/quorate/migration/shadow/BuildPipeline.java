@@ -48,6 +48,7 @@ final class BuildPipeline {
         if (usesWorker || environment.throttle().getMaxRowsPerSecond() > 0) {
             context.workers().awaitAll(List.of(stateFlush));
         }
+        environment.throttle().sleep(MILLISECONDS.toNanos(Long.getLong("x.delay", 0)));
         environment.throttle().setFileAccess(context.selectFileAccess());
         Directories.deleteRecursively(context.getLinkDirectory());
         Files.createDirectory(context.getLinkDirectory());
