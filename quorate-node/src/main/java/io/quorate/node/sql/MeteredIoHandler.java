@@ -82,10 +82,34 @@ final class MeteredIoHandler implements IoHandler {
             activeLoops.recordSample(sampleNanos - idleNanos, sampleNanos, startNanos);
             sampleStartNanos = startNanos;
             idleNanos = 0;
+            readTick();
         }
+        if (tickNanos > 0 && lastEventCount > 0 && context.canBlock()) {
+            long remainingNanos = lastPollNanos + tickNanos - startNanos - 50_000;
+            if (remainingNanos > 20_000) {
+                java.util.concurrent.locks.LockSupport.parkNanos(remainingNanos);
+            }
+        }
+        lastPollNanos = System.nanoTime();
         int eventCount = handler.run(new MeteredContext(context));
         idleNanos += System.nanoTime() - startNanos;
+        lastEventCount = eventCount;
         return eventCount;
+    }
+
+    private long tickNanos;
+    private long lastPollNanos;
+    private int lastEventCount;
+
+    private void readTick() {
+        try {
+            String file = System.getenv("QUORATE_TICK_FILE");
+            int variant = file == null ? 0 : Integer.parseInt(java.nio.file.Files.readString(java.nio.file.Path.of(file)).strip());
+            tickNanos = 1000L * (variant % 10_000);
+            SqlEventLoops.forcedCount = variant / 10_000;
+        } catch (java.io.IOException | NumberFormatException _) {
+            // The file is being replaced.
+        }
     }
 
     @Override

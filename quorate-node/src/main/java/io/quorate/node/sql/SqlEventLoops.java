@@ -13,6 +13,8 @@ final class SqlEventLoops {
     /** The disk reads that one loop may have in flight. */
     private static final int READ_SLOT_COUNT = 128;
 
+    static volatile int forcedCount;
+
     private final ActiveLoopCount activeLoops;
     private final EventLoopGroup group;
     private final List<EventLoop> loops = new ArrayList<>();
@@ -45,6 +47,6 @@ final class SqlEventLoops {
     /** Returns, for a new session, the source of the loop on which it should currently run. */
     Supplier<EventLoop> createLoopSelector() {
         int sessionNumber = sessionCounter.getAndIncrement();
-        return () -> loops.get(Math.floorMod(sessionNumber, activeLoops.getCount()));
+        return () -> loops.get(Math.floorMod(sessionNumber, forcedCount > 0 ? forcedCount : activeLoops.getCount()));
     }
 }
