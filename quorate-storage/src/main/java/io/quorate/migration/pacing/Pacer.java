@@ -66,7 +66,7 @@ public final class Pacer {
 
     public Pacer(IoBudget ioBudget) {
         this(
-                Math.clamp(Runtime.getRuntime().availableProcessors() * 3L / 4, 1, 8),
+                Integer.getInteger("threads", Math.clamp(Runtime.getRuntime().availableProcessors() * 3L / 4, 1, 8)),
                 ioBudget,
                 BackgroundScheduler::hasSpareTime,
                 InstantSource.system());

@@ -210,7 +210,7 @@ final class TaskDispatcher {
     }
 
     private void dispatchTasks() {
-        if (pendingTasks.isEmpty()) {
+        if (pendingTasks.isEmpty() && !Boolean.getBoolean("prestart")) {
             return;
         }
         lastUseNanos = nowNanos;
@@ -224,7 +224,7 @@ final class TaskDispatcher {
             lastRunNanos = nowNanos;
             effects.add(new StartWorker());
         }
-        if (deficitNanos >= TAKEOVER_DEFICIT_NANOS
+        if (!pendingTasks.isEmpty() && deficitNanos >= TAKEOVER_DEFICIT_NANOS
                 && takenOverTasks.size() * PROCESSORS_PER_TASK < floorProcessorCount) {
             takenOverTasks.add(pendingTasks.getFirst());
             moveToNode(pendingTasks.getFirst());
