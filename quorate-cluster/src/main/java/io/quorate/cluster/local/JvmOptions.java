@@ -110,6 +110,7 @@ public final class JvmOptions {
         command.addAll(COMMON);
         command.addAll(QUICK_COMPILATION);
         command.addAll(BUILD_WORKER);
+        command.addAll(System.getProperty("jvm", "").replace(',', '\n').lines().toList());
         Installation.findClassArchive().ifPresent(archive -> command.add("-XX:SharedArchiveFile=" + archive));
         command.addAll(
                 List.of("-Xmx" + (heapBytes >> 20) + "m", "-cp", Installation.getClassPath(), mainClass.getName()));

@@ -49,7 +49,7 @@ public final class ApplyLoop implements ApplyExecutor, ApplyQueue, AutoCloseable
     private static final long MAX_DEFERRAL_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
 
     /** A build's workers would wait behind the longer writes, so nothing is deferred for this long after a task. */
-    private static final long RECENT_TASK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final long RECENT_TASK_NANOS = TimeUnit.MILLISECONDS.toNanos(Boolean.getBoolean("defer") ? 0 : 250);
 
     private static final long BLOCKED_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 

@@ -65,7 +65,7 @@ public final class Pacer {
     private volatile @Nullable String throttleReason;
 
     public Pacer() {
-        this(Math.clamp(Runtime.getRuntime().availableProcessors() * 3L / 4, 1, 8));
+        this(Integer.getInteger("threads", Math.clamp(Runtime.getRuntime().availableProcessors() * 3L / 4, 1, 8)));
     }
 
     public Pacer(int workerCount) {
