@@ -268,6 +268,7 @@ class ShadowBuilderPropertyTest {
                 queuesSuspectsEarly ? 2 : 1000,
                 random.nextBoolean() ? 3 : 1000,
                 table.columns().size() % 2 == 0 ? 0 : Long.MAX_VALUE);
+        scenario.node.setTaskRunner(new RepeatingTaskRunner(directory.resolve("attempts")));
         if (movesKeys) {
             scenario.writer.enableKeyMoves();
         }

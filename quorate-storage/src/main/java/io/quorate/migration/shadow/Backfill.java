@@ -14,18 +14,13 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
-/**
- * Scans the source table, converts its rows and computes the digests that the parts must have. Rows that keep their
- * order go straight to table files; entries that need a sort go to sorted runs.
- */
+/** The pass over the source table, which converts its rows and computes the digests that the parts must have. */
 final class Backfill implements Pass {
     private static final int ROWS_PER_LIMITED_ROW = 2;
 
     private final BuildContext context;
     private final Task.Kind kind;
     private final Keyspace source;
-    private final List<Part> parts;
-    private final Queue<SortBuffer[]> idleBuffers = new ConcurrentLinkedQueue<>();
     private final InitialSource initialSource;
 
     /** {@code kind} is {@code SCAN} or {@code RESCAN}. */
@@ -34,7 +29,6 @@ final class Backfill implements Pass {
         this.kind = kind;
         this.initialSource = initialSource;
         source = context.keyspaces().source();
-        parts = context.layout().parts();
     }
 
     @Override
@@ -70,77 +64,7 @@ final class Backfill implements Pass {
     }
 
     @Override
-    public void runTask(TaskExecution execution) throws IOException {
-        boolean digestsSeparately = kind == Task.Kind.RESCAN || execution.isIteratorSample();
-        if (kind == Task.Kind.SCAN) {
-            execution.readRange(
-                    source,
-                    false,
-                    rows -> execution.writeFiles(rowSink -> copyRows(rows, rowSink, !digestsSeparately, execution)));
-        }
-        if (digestsSeparately) {
-            execution.readRange(source, execution.isIteratorSample(), rows -> digestRows(rows, execution));
-        }
-    }
-
-    private void copyRows(EntryCursor rows, EntrySink rowSink, boolean computesDigests, TaskExecution execution)
-            throws IOException {
-        SortBuffer[] buffers = Objects.requireNonNullElseGet(
-                idleBuffers.poll(),
-                () -> parts.stream().map(_ -> new SortBuffer()).toArray(SortBuffer[]::new));
-        RowEntries entries = new RowEntries(context.layout());
-        boolean keepsRowOrder = parts.getFirst().inSourceOrder();
-        int[] sortedParts =
-                parts.stream().filter(Part::needsSort).mapToInt(Part::number).toArray();
-        long bufferedBytes = 0;
-        while (rows.advance()) {
-            execution.countEntry(rows);
-            if (!(computesDigests ? digestRow(rows, entries, execution) : entries.convertRow(rows) == null)) {
-                continue;
-            }
-            if (keepsRowOrder) {
-                entries.copyEntry(0, rowSink);
-            }
-            for (int number : sortedParts) {
-                entries.copyEntry(number, buffers[number]);
-                bufferedBytes += entries.getEntryLength(number) + SortBuffer.ENTRY_OVERHEAD_BYTES;
-            }
-            if (bufferedBytes >= context.limits().sortBufferBytes()) {
-                writeRuns(buffers, execution);
-                bufferedBytes = 0;
-            }
-        }
-        writeRuns(buffers, execution);
-        idleBuffers.add(buffers);
-    }
-
-    private static void writeRuns(SortBuffer[] buffers, TaskExecution execution) throws IOException {
-        for (int number = 0; number < buffers.length; number++) {
-            execution.writeRun(number, buffers[number]);
-        }
-    }
-
-    private void digestRows(EntryCursor rows, TaskExecution execution) throws IOException {
-        RowEntries entries = new RowEntries(context.layout());
-        while (rows.advance()) {
-            digestRow(rows, entries, execution);
-            if (kind == Task.Kind.RESCAN) {
-                execution.countEntry(rows);
-            } else {
-                execution.paceEntry(rows);
-            }
-        }
-    }
-
-    /** Converts the current row and adds it to the digests. Returns false, after reporting it, if it does not fit. */
-    private boolean digestRow(EntryCursor rows, RowEntries entries, TaskExecution execution) {
-        if (entries.convertRow(rows) != null) {
-            execution.addSuspect(Suspect.forUnfitRow(rows.copyKey()));
-            return false;
-        }
-        for (int number = 0; number < parts.size(); number++) {
-            execution.getDigest(number).addHash(1, entries.hashEntry(number));
-        }
-        return true;
+    public PreparedTask prepareTask(PreparedTask.Source taskSource) throws IOException {
+        return taskSource.prepareRead(source, null);
     }
 }

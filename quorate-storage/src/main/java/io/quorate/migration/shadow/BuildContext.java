@@ -1,5 +1,6 @@
 package io.quorate.migration.shadow;
 
+import java.nio.file.Path;
 import io.quorate.base.ByteReader;
 import io.quorate.migration.pacing.WorkerPool;
 import io.quorate.migration.sort.StepRunner;
@@ -44,6 +45,11 @@ record BuildContext(
         return totalBytes <= limits().maxCachedBytes()
                 ? FileAccess.CACHED
                 : FileAccess.selectDirectIfSupported(manifest.getPath());
+    }
+
+    /** Returns the directory of the links to the input files of open tasks. */
+    Path getLinkDirectory() {
+        return manifest.getDirectory().resolve("inputs");
     }
 
     long getTaskBytes() {

@@ -21,7 +21,8 @@ record BuildEnvironment(
         ShadowLayout layout,
         BuildLimits limits,
         Throttle throttle,
-        Runnable changeListener) {
+        Runnable changeListener,
+        TaskRunner taskRunner) {
     private static final long CANCELLATION_POLL_MILLIS = 10;
 
     ShadowPlan plan() {
@@ -29,7 +30,7 @@ record BuildEnvironment(
     }
 
     BuildEnvironment withApplyExecutor(ApplyExecutor executor) {
-        return new BuildEnvironment(store, executor, layout, limits, throttle, changeListener);
+        return new BuildEnvironment(store, executor, layout, limits, throttle, changeListener, taskRunner);
     }
 
     /** Submits {@code task}, which is skipped if the build is cancelled before it starts. */

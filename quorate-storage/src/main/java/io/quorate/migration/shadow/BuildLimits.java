@@ -43,6 +43,11 @@ record BuildLimits(
                 4 * MIB, 64 * MIB, sortBufferBytes, 2048, 512, 1000, 10_000, NativeMemory.getMachineBytes() / 2);
     }
 
+    /** Returns the most unflushed changes, or backlog, that the input of a task holds in memory. */
+    int getMaxChangeBytes() {
+        return (int) (sortBufferBytes / 2);
+    }
+
     /** A merge reuses the memory of the sort buffers, whose arrays take up to twice the size of their entries. */
     MergeLimits getMergeLimits(long taskBytes, long maxTaskBytes) {
         return new MergeLimits(

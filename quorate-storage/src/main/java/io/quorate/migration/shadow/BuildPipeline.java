@@ -1,5 +1,7 @@
 package io.quorate.migration.shadow;
 
+import io.quorate.platform.Directories;
+import java.nio.file.Files;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.quorate.migration.shadow.ShadowLayout.Part;
@@ -43,6 +45,8 @@ final class BuildPipeline {
             context.workers().awaitAll(List.of(stateFlush));
         }
         environment.throttle().setFileAccess(context.selectFileAccess());
+        Directories.deleteRecursively(context.getLinkDirectory());
+        Files.createDirectory(context.getLinkDirectory());
         recoverTasks(unmergedResults);
         InitialSource initialSource = InitialSource.measureOnce(context);
         try (ConflictMonitor conflictMonitor = new ConflictMonitor(context)) {

@@ -99,29 +99,9 @@ final class PartLoader implements Pass {
     }
 
     @Override
-    public void runTask(TaskExecution execution) throws IOException {
-        if (!part.needsSort()) {
-            execution.readRange(
-                    context.keyspaces().getIdenticalIndex(part), false, entries -> copyEntries(entries, execution));
-            return;
-        }
-        List<EntryCursor> cursors = new ArrayList<>();
-        cursors.add(DeltaSection.BACKLOG.openCursor(
-                execution.getView(context.keyspaces().delta()), part.number(), execution.getRange()));
-        if (section != null) {
-            cursors.add(section.cursorFactory().apply(execution.getRange()));
-        }
-        try (EntryCursor entries = new LiveEntryCursor(cursors)) {
-            copyEntries(entries, execution);
-        }
-    }
-
-    private static void copyEntries(EntryCursor entries, TaskExecution execution) throws IOException {
-        execution.writeFiles(sink -> {
-            while (entries.advance()) {
-                entries.copyTo(sink);
-                execution.countEntry(entries);
-            }
-        });
+    public PreparedTask prepareTask(PreparedTask.Source source) throws IOException {
+        return part.needsSort()
+                ? source.prepareMerge(section == null ? List.of() : section.runs())
+                : source.prepareRead(context.keyspaces().getIdenticalIndex(part), null);
     }
 }

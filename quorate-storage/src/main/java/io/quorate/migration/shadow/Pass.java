@@ -26,5 +26,5 @@ interface Pass {
     byte[] findTaskStart(ReadView view, KeyRange remaining) throws IOException;
 
     /** Runs on a worker thread. */
-    void runTask(TaskExecution execution) throws IOException;
+    PreparedTask prepareTask(PreparedTask.Source source) throws IOException;
 }

@@ -1,5 +1,6 @@
 package io.quorate.migration.shadow;
 
+import org.jspecify.annotations.Nullable;
 import io.quorate.migration.shadow.ShadowLayout.Part;
 import io.quorate.store.Keyspace;
 import io.quorate.store.ReadView;
@@ -64,31 +65,18 @@ final class ReadBack implements Pass {
     }
 
     @Override
-    public void runTask(TaskExecution execution) throws IOException {
-        Digest digest = execution.getDigest(part.number());
-        DuplicateDetector detector = new DuplicateDetector(context.layout(), part);
-        execution.readRange(keyspace, execution.isIteratorSample(), entries -> {
-            while (entries.advance()) {
-                digest.addHash(
-                        -1, Digest.hashEntry(entries.getArray(), 0, entries.getKeyLength(), entries.getValueLength()));
-                checkUniqueness(entries, detector, execution);
-                execution.countEntry(entries);
-            }
-        });
-        byte[] end = execution.getRange().end();
-        if (end != null && part.mayHaveDuplicates()) {
-            // Two duplicates can lie on either side of a range boundary.
-            try (EntryCursor following = execution.getView(keyspace).openCursor(new KeyRange(end, null))) {
-                if (following.advance()) {
-                    checkUniqueness(following, detector, execution);
-                }
-            }
-        }
+    public PreparedTask prepareTask(PreparedTask.Source source) throws IOException {
+        return source.prepareRead(keyspace, findFollowingKey(source));
     }
 
-    private void checkUniqueness(EntryCursor entry, DuplicateDetector detector, TaskExecution execution) {
-        if (part.mayHaveDuplicates() && detector.addKey(entry.getArray(), entry.getKeyLength())) {
-            execution.addSuspect(new Suspect(Suspect.Kind.DUPLICATE, part.number(), detector.copyPrefix()));
+    /** Two duplicates can lie on either side of a range boundary. */
+    private byte @Nullable [] findFollowingKey(PreparedTask.Source source) throws IOException {
+        byte[] end = source.task().getRange().end();
+        if (end == null || !part.mayHaveDuplicates()) {
+            return null;
+        }
+        try (EntryCursor following = source.getView(keyspace).openCursor(new KeyRange(end, null))) {
+            return following.advance() ? following.copyKey() : null;
         }
     }
 }

@@ -124,7 +124,7 @@ public final class ShadowBuilder implements AutoCloseable {
         BuildLimits limits = BuildLimits.createDefault(pacer.getWorkerCount());
         return new ShadowBuilder(
                 new BuildEnvironment(
-                        store, applyExecutor, ShadowLayout.fromPlan(plan), limits, new Throttle(pacer), changeListener),
+                        store, applyExecutor, ShadowLayout.fromPlan(plan), limits, new Throttle(pacer), changeListener, TaskRunner.IN_NODE),
                 directory);
     }
 

@@ -76,7 +76,7 @@ final class TaskManifest implements StepRunner, Closeable {
         Files.createDirectories(target);
         Files.copy(directory.resolve(FILE_NAME), target.resolve(FILE_NAME));
         for (Path file : Directories.listChildren(directory)) {
-            if (!file.endsWith(FILE_NAME) && !PacedFile.isIncomplete(file)) {
+            if (!file.endsWith(FILE_NAME) && !PacedFile.isIncomplete(file) && !Files.isDirectory(file)) {
                 try {
                     Files.createLink(target.resolve(file.getFileName()), file);
                 } catch (NoSuchFileException _) {

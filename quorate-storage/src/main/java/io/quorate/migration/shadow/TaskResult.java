@@ -1,5 +1,6 @@
 package io.quorate.migration.shadow;
 
+import java.util.stream.Stream;
 import io.quorate.base.ByteReader;
 import io.quorate.base.ByteWriter;
 import io.quorate.migration.sort.SortedRun;
@@ -48,6 +49,16 @@ record TaskResult(
                 reader.readList(() -> SortedRun.readReferences(reader, directory)),
                 Digest.readDigests(reader),
                 reader.readList(() -> Suspect.decode(reader.readSizedBytes())));
+    }
+
+    /** Returns the names of the table files and the sorted runs. */
+    List<String> listFileNames() {
+        return Stream.concat(
+                        fileNames.stream(),
+                        runs.stream()
+                                .flatMap(List::stream)
+                                .map(run -> String.valueOf(run.path().getFileName())))
+                .toList();
     }
 
     byte[] encode() {

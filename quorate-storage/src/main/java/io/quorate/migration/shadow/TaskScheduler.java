@@ -1,5 +1,6 @@
 package io.quorate.migration.shadow;
 
+import io.quorate.platform.Directories;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.quorate.migration.pacing.Throttle.WorkMeter;
@@ -39,6 +40,7 @@ final class TaskScheduler {
     private final ConflictMonitor conflictMonitor;
     private final InitialSource initialSource;
     private final CatchUp catchUp;
+    private final TaskJob job;
     private final List<Pass> verificationPasses;
     private final Deque<OpenTask> openTasks = new ArrayDeque<>();
     private final Semaphore finishedTasks = new Semaphore(0);
@@ -51,6 +53,7 @@ final class TaskScheduler {
         capture = context.capture();
         work = context.work();
         catchUp = new CatchUp(context);
+        job = new TaskJob(context.layout(), context.limits(), environment.throttle().getFileAccess());
         verificationPasses = Stream.<Pass>concat(
                         context.layout().parts().stream().map(part -> new ReadBack(context, part)),
                         Stream.of(new Backfill(context, Task.Kind.RESCAN, initialSource)))
@@ -171,9 +174,14 @@ final class TaskScheduler {
         double rowsPerEntry = getRowsPerEntry(task);
         CompletableFuture<TaskResult> result = context.workers().submit(() -> {
             meter.restartClock();
-            TaskExecution execution = new TaskExecution(context, task, view, meter);
-            pass.runTask(execution);
-            return execution.finishTask(rowsPerEntry);
+            try (PreparedTask prepared = pass.prepareTask(new PreparedTask.Source(context, task, view, rowsPerEntry))) {
+                if (!prepared.getInput().needsStore()) {
+                    view.close();
+                }
+                return environment
+                        .taskRunner()
+                        .runTask(prepared, job, context.manifest().getDirectory(), meter);
+            }
         });
         var _ = result.whenComplete((_, _) -> {
             view.close();
@@ -213,6 +221,9 @@ final class TaskScheduler {
         }
         List<TaskResult> results = context.workers().awaitAll(finished);
         environment.throttle().checkNotCancelled();
+        if (results.stream().anyMatch(result -> !result.listFileNames().isEmpty())) {
+            Directories.syncDirectory(context.manifest().getDirectory());
+        }
         context.manifest().recordTasks(results, context.progress().encodeState());
         results.forEach(this::addProgress);
         environment.changeListener().run();

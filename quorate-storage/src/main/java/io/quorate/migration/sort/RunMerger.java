@@ -47,13 +47,9 @@ public final class RunMerger {
         void consumeSection(Section section) throws IOException;
     }
 
-    /** Consecutive ranges, each of the size of one task. {@code cursorFactory} also accepts any other range. */
+    /** Consecutive ranges of {@code runs}, each of the size of one task. */
     public record Section(
-            String name,
-            double fraction,
-            boolean isIntermediate,
-            List<KeyRange> ranges,
-            Function<KeyRange, EntryCursor> cursorFactory) {}
+            String name, double fraction, boolean isIntermediate, List<SortedRun> runs, List<KeyRange> ranges) {}
 
     private record Input(String name, List<SortedRun> runs, double fraction, boolean isIntermediate) {}
 
@@ -61,7 +57,7 @@ public final class RunMerger {
     private final Throttle throttle;
     private final WorkerPool workers;
     private final StepRunner steps;
-    private final FramePool framePool = new FramePool();
+    private final RunReader runReader = new RunReader();
 
     /** Intermediate runs are written to {@code directory}. */
     public RunMerger(Path directory, Throttle throttle, WorkerPool workers, StepRunner steps) {
@@ -84,7 +80,7 @@ public final class RunMerger {
                     (number, range) -> job.run(new Partition(
                             section.name() + "-" + number,
                             section.fraction() / section.ranges().size(),
-                            () -> section.cursorFactory().apply(range))));
+                            () -> runReader.openRuns(section.runs(), range))));
             if (section.isIntermediate()) {
                 workers.awaitAll(sectionResults);
             }
@@ -109,8 +105,7 @@ public final class RunMerger {
                     input.name(),
                     input.fraction(),
                     input.isIntermediate(),
-                    ranges,
-                    range -> openRuns(input.runs(), range)));
+                    input.runs(), ranges));
             return;
         }
         List<List<SortedRun>> groups =
@@ -147,7 +142,7 @@ public final class RunMerger {
 
     private List<SortedRun> combineRuns(List<SortedRun> runs, KeyRange range, Path outputPath) throws IOException {
         try (WorkMeter meter = throttle.startTask();
-                EntryCursor entries = openRuns(runs, range)) {
+                EntryCursor entries = runReader.openRuns(runs, range)) {
             if (!entries.advance()) {
                 return List.of();
             }
@@ -157,10 +152,5 @@ public final class RunMerger {
                 return List.of(writer.finish());
             }
         }
-    }
-
-    private EntryCursor openRuns(List<SortedRun> runs, KeyRange range) {
-        return new MergingCursor(
-                runs.stream().map(run -> new RunCursor(run, range, framePool)).toList(), range);
     }
 }

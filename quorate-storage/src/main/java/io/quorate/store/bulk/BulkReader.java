@@ -1,6 +1,8 @@
 package io.quorate.store.bulk;
 
-import io.quorate.platform.FileAccess;
+import io.quorate.store.entry.EncodedCursor;
+import io.quorate.store.sst.FileReference;
+import java.util.ArrayList;
 import io.quorate.store.Keyspace;
 import io.quorate.store.ReadView;
 import io.quorate.store.Store;
@@ -16,16 +18,11 @@ import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDBException;
 
 /**
- * Reads ranges of a live keyspace at the snapshot of a read view. It merges the memtables with the table files, which
- * it reads directly, at less than half the cost of a RocksDB iterator (journal/table-files.md). A keyspace has at most
- * one open reader. Thread-safe unless a method says otherwise.
+ * Turns ranges of a live keyspace, at the snapshot of a read view, into inputs whose table files are read directly, at
+ * less than half the cost of a RocksDB iterator (journal/table-files.md). A keyspace has at most one open reader.
+ * Thread-safe unless a method says otherwise.
  */
 public final class BulkReader implements AutoCloseable {
-    @FunctionalInterface
-    public interface RangeConsumer {
-        void consumeEntries(EntryCursor entries) throws IOException;
-    }
-
     private record FileList(long treeVersion, FlushedFiles files) {}
 
     /** While {@code memtables} is open, no compaction deletes one of {@code files}. */
@@ -69,42 +66,49 @@ public final class BulkReader implements AutoCloseable {
         deletions.removeFlushedKeys(flushedIndex);
     }
 
-    /** {@code view} must have been opened after this reader. */
-    public void readRange(ReadView view, KeyRange range, FileAccess access, RangeConsumer consumer) throws IOException {
+    /**
+     * Copies the unflushed changes of {@code range}, and adds its table files to {@code links}. {@code view} must have
+     * been opened after this reader. Returns null if only a RocksDB iterator can read the range, or if its changes
+     * exceed {@code maxChangeBytes}.
+     */
+    public @Nullable RangeInput linkRange(ReadView view, KeyRange range, FileLinks links, int maxChangeBytes)
+            throws IOException {
         Sources sources = keyspace.isShared() ? null : openSources(view, range);
         if (sources == null) {
-            readWithIterator(view, range, consumer);
-            return;
+            return null;
         }
         try (EntryCursor memtables = sources.memtables()) {
-            EntryCursor tombstones = new TombstoneCursor(sources.deletedKeys().stream()
-                    .filter(key -> view.get(keyspace, key) == null)
-                    .toList());
-            try (EntryCursor entries = sources.files()
-                    .openCursor(
-                            List.of(memtables, tombstones),
-                            range,
-                            view.getSnapshot().getSequenceNumber(),
-                            access)) {
-                consumer.consumeEntries(entries);
+            byte[] entries = EncodedCursor.encodeEntries(memtables, maxChangeBytes);
+            byte[] tombstones = entries == null
+                    ? null
+                    : EncodedCursor.encodeEntries(
+                            new TombstoneCursor(sources.deletedKeys().stream()
+                                    .filter(key -> view.get(keyspace, key) == null)
+                                    .toList()),
+                            maxChangeBytes - entries.length);
+            if (entries == null || tombstones == null) {
+                return null;
             }
-        } catch (TableFileException e) {
-            // A defect of the direct reader must not quarantine every node, so RocksDB confirms the damage. Its
-            // iterator could not, because it caches the footer and the index of a file.
-            keyspace.verifyFile(e.getPath());
-            throw e;
+            long maxSequence = view.getSnapshot().getSequenceNumber();
+            List<List<FileReference>> levels = new ArrayList<>();
+            for (List<FileReference> level : sources.files().selectFiles(range, maxSequence)) {
+                levels.add(new ArrayList<>());
+                for (FileReference file : level) {
+                    levels.getLast().add(links.createLink(file));
+                }
+            }
+            return new RangeInput(List.of(entries, tombstones), levels, maxSequence);
         }
     }
 
-    /** Like {@link #readRange}, but entirely through RocksDB, as a check on the direct reads. */
-    public void readWithIterator(ReadView view, KeyRange range, RangeConsumer consumer) throws IOException {
-        try (EntryCursor entries = KeyspaceView.of(view, keyspace).openCursor(range)) {
-            consumer.consumeEntries(entries);
-        } catch (IOException e) {
-            if (e.getCause() instanceof RocksDBException cause) {
-                throw keyspace.recordReadFailure(cause);
-            }
-            throw e;
+    /** Marks the store as damaged and throws, if RocksDB confirms {@code failure} of a read of this keyspace. Blocks. */
+    public void confirmDamage(IOException failure, FileLinks links) {
+        if (failure instanceof TableFileException fileFailure) {
+            // A defect of the direct reader must not quarantine every node, so RocksDB confirms the damage. Its
+            // iterator could not, because it caches the footer and the index of a file.
+            keyspace.verifyFile(links.getOriginalPath(fileFailure.getPath()));
+        } else if (failure.getCause() instanceof RocksDBException cause) {
+            throw keyspace.recordReadFailure(cause);
         }
     }
 

@@ -33,33 +33,39 @@ public final class FlushedFiles {
         }
     }
 
-    /**
-     * Opens a cursor that ignores the writes after {@code maxSequence}, and in which the entries of {@code newerCursors}
-     * replace those of the files. If a compaction has replaced one of the files, this method can throw
-     * {@link java.nio.file.NoSuchFileException}, and the cursor {@link TableFileException}.
-     */
-    public EntryCursor openCursor(List<EntryCursor> newerCursors, KeyRange range, long maxSequence, FileAccess access)
-            throws IOException {
-        List<EntryCursor> cursors = new ArrayList<>(newerCursors);
-        try {
-            for (List<SstFileMetaData> level : levels) {
-                List<SstFileMetaData> overlapping = level.stream()
+    /** Returns the files that can have entries of {@code range} up to {@code maxSequence}, by level. */
+    public List<List<FileReference>> selectFiles(KeyRange range, long maxSequence) {
+        return levels.stream()
+                .map(level -> level.stream()
                         // The entries of an ingested file store 0, and only the metadata has their sequence number.
                         .filter(file -> file.smallestSeqno() <= maxSequence && overlapsRange(file, range))
-                        .toList();
-                if (!overlapping.isEmpty()) {
-                    List<SstFile> files = new ArrayList<>();
-                    cursors.add(new LevelCursor(files, range, maxSequence));
-                    for (SstFileMetaData file : overlapping) {
-                        files.add(new SstFile(Path.of(file.path(), file.fileName()), file.size(), access));
-                    }
+                        .map(file -> new FileReference(Path.of(file.path(), file.fileName()), file.size()))
+                        .toList())
+                .filter(level -> !level.isEmpty())
+                .toList();
+    }
+
+    /**
+     * Opens a cursor for each of {@code levels}, which ignores the writes after {@code maxSequence} and yields tombstones.
+     * If a compaction has replaced one of the files, this method can throw {@link java.nio.file.NoSuchFileException},
+     * and a cursor {@link TableFileException}.
+     */
+    public static List<EntryCursor> openLevels(
+            List<List<FileReference>> levels, KeyRange range, long maxSequence, FileAccess access) throws IOException {
+        List<EntryCursor> cursors = new ArrayList<>();
+        try {
+            for (List<FileReference> level : levels) {
+                List<SstFile> files = new ArrayList<>();
+                cursors.add(new LevelCursor(files, range, maxSequence));
+                for (FileReference file : level) {
+                    files.add(new SstFile(file.path(), file.size(), access));
                 }
             }
         } catch (IOException e) {
             new LiveEntryCursor(cursors).close();
             throw e;
         }
-        return new LiveEntryCursor(cursors);
+        return cursors;
     }
 
     private static boolean overlapsRange(SstFileMetaData file, KeyRange range) {

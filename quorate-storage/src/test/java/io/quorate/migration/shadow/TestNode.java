@@ -37,6 +37,7 @@ final class TestNode implements ApplyExecutor, AutoCloseable {
     private final TableDefinition source;
     private final AtomicInteger maxTaskBatchBytes = new AtomicInteger();
     private StoreOptions options;
+    private TaskRunner taskRunner = TaskRunner.IN_NODE;
     private volatile Store store;
     private volatile ShadowBuilder builder;
 
@@ -91,6 +92,11 @@ final class TestNode implements ApplyExecutor, AutoCloseable {
         options = nextOptions;
     }
 
+    /** Takes effect when the builder is next opened. */
+    void setTaskRunner(TaskRunner nextRunner) {
+        taskRunner = nextRunner;
+    }
+
     /** Adds an entry to the log without applying it. */
     void appendPayload(byte[] payload) {
         log.add(payload);
@@ -104,7 +110,7 @@ final class TestNode implements ApplyExecutor, AutoCloseable {
     /** Opens the builder, and then replays the log while the builder runs, as a restarted node does. */
     void openBuilder(ShadowPlan plan, BuildLimits limits, Throttle throttle, Runnable changeListener) {
         BuildEnvironment environment = new BuildEnvironment(
-                store, this::submitMeasured, ShadowLayout.fromPlan(plan), limits, throttle, changeListener);
+                store, this::submitMeasured, ShadowLayout.fromPlan(plan), limits, throttle, changeListener, taskRunner);
         builder =
                 submit(_ -> new ShadowBuilder(environment, getBuildDirectory())).join();
         applyLog();
@@ -113,7 +119,7 @@ final class TestNode implements ApplyExecutor, AutoCloseable {
     /** Opens the builder, and replays the whole log before the builder can use the apply thread. */
     void openBuilderAndReplayAtOnce(ShadowPlan plan, Throttle throttle) {
         BuildEnvironment environment = new BuildEnvironment(
-                store, this, ShadowLayout.fromPlan(plan), BuildLimits.createDefault(2), throttle, () -> {});
+                store, this, ShadowLayout.fromPlan(plan), BuildLimits.createDefault(2), throttle, () -> {}, taskRunner);
         builder = submit(_ -> {
                     ShadowBuilder opened = new ShadowBuilder(environment, getBuildDirectory());
                     for (int index = (int) store.getAppliedIndex() + 1; index <= log.size(); index++) {

@@ -1,5 +1,8 @@
 package io.quorate.store.sst;
 
+import io.quorate.store.bulk.FileLinks;
+import io.quorate.store.bulk.RangeInput;
+import io.quorate.store.entry.LiveEntryCursor;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -131,11 +134,8 @@ class TableFilesTest {
                 }
 
                 for (int viewNumber : List.of(round, random.nextInt(round + 1))) {
-                    reader.readRange(
-                            openViews.get(viewNumber),
-                            KeyRange.ALL_KEYS,
-                            FileAccess.CACHED,
-                            cursor -> assertThat(readEntries(cursor)).isEqualTo(expectedByView.get(viewNumber)));
+                    assertThat(readEntries(reader, openViews.get(viewNumber), KeyRange.ALL_KEYS))
+                            .isEqualTo(expectedByView.get(viewNumber));
                 }
             }
         }
@@ -192,7 +192,7 @@ class TableFilesTest {
 
         try (BulkReader reader = new BulkReader(store, keyspace);
                 ReadView view = store.openReadView()) {
-            assertThatThrownBy(() -> reader.readRange(view, ALL_KEYS, FileAccess.CACHED, TableFilesTest::readEntries))
+            assertThatThrownBy(() -> readEntries(reader, view, ALL_KEYS))
                     .isInstanceOf(StoreException.class);
         }
         assertThat(store.isDamaged()).isTrue();
@@ -217,11 +217,36 @@ class TableFilesTest {
         try (BulkReader reader = new BulkReader(store, keyspace)) {
             ingestChanges();
 
-            reader.readRange(
-                    openViews.getFirst(),
-                    ALL_KEYS,
-                    FileAccess.CACHED,
-                    cursor -> assertThat(readEntries(cursor)).isEqualTo(expectedEntries));
+            assertThat(readEntries(reader, openViews.getFirst(), ALL_KEYS)).isEqualTo(expectedEntries);
+        }
+    }
+
+    @Test
+    void readsLinkedRangeAfterACompactionHasDeletedItsFile() throws IOException, RocksDBException {
+        Path path = createFile(false);
+        List<Map.Entry<String, String>> expectedEntries = List.copyOf(new TreeMap<>(expected).entrySet());
+
+        try (BulkReader reader = new BulkReader(store, keyspace);
+                FileLinks links = new FileLinks(directory.resolve("link"))) {
+            RangeInput input = reader.linkRange(openViews.getFirst(), ALL_KEYS, links, Integer.MAX_VALUE);
+            writeChangesAndOpenView();
+            store.flush();
+            keyspace.getRocksDb().compactRange(keyspace.getHandle());
+
+            assertThat(keyspace.getRocksDb().getLiveFilesMetaData())
+                    .noneMatch(file -> path.equals(Path.of(file.path(), file.fileName())));
+            assertThat(readEntries(input, ALL_KEYS)).isEqualTo(expectedEntries);
+        }
+        assertThat(directory.toFile().list()).noneMatch(name -> name.startsWith("link"));
+    }
+
+    @Test
+    void linksNoRangeWhoseChangesExceedTheLimit() throws IOException {
+        try (BulkReader reader = new BulkReader(store, keyspace);
+                FileLinks links = new FileLinks(directory.resolve("link"))) {
+            writeChangesAndOpenView();
+
+            assertThat(reader.linkRange(openViews.getLast(), ALL_KEYS, links, 10)).isNull();
         }
     }
 
@@ -307,13 +332,26 @@ class TableFilesTest {
     }
 
     private List<Map.Entry<String, String>> readEntries(KeyRange range) throws IOException {
-        try (EntryCursor cursor = new FlushedFiles(keyspace.getRocksDb(), keyspace.getHandle())
-                .openCursor(
-                        List.of(),
-                        range,
-                        Long.MAX_VALUE,
-                        FileAccess.selectDirectIfSupported(
-                                Path.of(keyspace.getRocksDb().getName(), "CURRENT")))) {
+        FlushedFiles files = new FlushedFiles(keyspace.getRocksDb(), keyspace.getHandle());
+        return readEntries(new RangeInput(List.of(), files.selectFiles(range, Long.MAX_VALUE), Long.MAX_VALUE), range);
+    }
+
+    private List<Map.Entry<String, String>> readEntries(BulkReader reader, ReadView view, KeyRange range)
+            throws IOException {
+        try (FileLinks links = new FileLinks(directory.resolve("link"))) {
+            try {
+                return readEntries(reader.linkRange(view, range, links, Integer.MAX_VALUE), range);
+            } catch (IOException e) {
+                reader.confirmDamage(e, links);
+                throw e;
+            }
+        }
+    }
+
+    private List<Map.Entry<String, String>> readEntries(RangeInput input, KeyRange range) throws IOException {
+        FileAccess access =
+                FileAccess.selectDirectIfSupported(Path.of(keyspace.getRocksDb().getName(), "CURRENT"));
+        try (EntryCursor cursor = new LiveEntryCursor(input.openCursors(range, access))) {
             return readEntries(cursor);
         }
     }

@@ -1,0 +1,115 @@
+package io.quorate.migration.shadow;
+
+import io.quorate.base.ByteReader;
+import io.quorate.base.ByteWriter;
+import io.quorate.migration.pacing.Throttle.WorkMeter;
+import io.quorate.migration.sort.RunReader;
+import io.quorate.migration.sort.SortBuffer;
+import io.quorate.platform.FileAccess;
+import io.quorate.schema.ConversionVersion;
+import io.quorate.schema.DefinitionCodec;
+import io.quorate.schema.codec.ValueCheck;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.ZoneId;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+
+/** Runs the tasks of one build as functions of their {@link TaskInput}, in any process. Thread-safe. */
+final class TaskJob {
+    /** The {@link BuildLimits} that a task uses. */
+    record Limits(long maxFileBytes, long sortBufferBytes, int maxTaskSuspects) {}
+
+    private final ShadowLayout layout;
+    private final Limits limits;
+    private final FileAccess fileAccess;
+    private final RunReader runReader = new RunReader();
+    private final Queue<SortBuffer[]> idleBuffers = new ConcurrentLinkedQueue<>();
+
+    TaskJob(ShadowLayout layout, BuildLimits limits, FileAccess fileAccess) {
+        this(layout, new Limits(limits.maxFileBytes(), limits.sortBufferBytes(), limits.maxTaskSuspects()), fileAccess);
+    }
+
+    private TaskJob(ShadowLayout layout, Limits limits, FileAccess fileAccess) {
+        this.layout = layout;
+        this.limits = limits;
+        this.fileAccess = fileAccess;
+    }
+
+    static TaskJob decode(byte[] encoded) {
+        ByteReader reader = new ByteReader(encoded);
+        ShadowPlan plan = new ShadowPlan(
+                reader.readVarLong(),
+                DefinitionCodec.readTable(reader),
+                DefinitionCodec.readTable(reader),
+                ZoneId.of(reader.readString()),
+                ValueCheck.valueOf(reader.readString()),
+                ConversionVersion.valueOf(reader.readString()));
+        return new TaskJob(
+                ShadowLayout.fromPlan(plan),
+                new Limits(reader.readVarLong(), reader.readVarLong(), reader.readVarInt()),
+                FileAccess.valueOf(reader.readString()));
+    }
+
+    /** The encoding has no version, and is only for a process of the same build. */
+    byte[] encode() {
+        ShadowPlan plan = layout.plan();
+        ByteWriter writer = new ByteWriter();
+        writer.writeVarLong(plan.migrationId());
+        DefinitionCodec.writeTable(plan.source(), writer);
+        DefinitionCodec.writeTable(plan.target(), writer);
+        writer.writeString(plan.zone().getId());
+        writer.writeString(plan.valueCheck().name());
+        writer.writeString(plan.conversionVersion().name());
+        writer.writeVarLong(limits.maxFileBytes());
+        writer.writeVarLong(limits.sortBufferBytes());
+        writer.writeVarInt(limits.maxTaskSuspects());
+        writer.writeString(fileAccess.name());
+        return writer.toByteArray();
+    }
+
+    /**
+     * Runs one attempt of a task that does not {@linkplain TaskInput#needsStore need the store}. It writes and fsyncs the
+     * {@linkplain TaskResult#listFileNames files of its result} in {@code outputDirectory}, but does not fsync that
+     * directory. Concurrent attempts of one task need different directories.
+     *
+     * @throws TaskExecution.StoreRequiredException if the task finds more suspects than a result may hold
+     */
+    TaskResult runTask(TaskInput input, Path outputDirectory, WorkMeter meter) throws IOException {
+        return new TaskExecution(this, input, outputDirectory, meter, TaskExecution.NO_STORE).runTask();
+    }
+
+    ShadowLayout getLayout() {
+        return layout;
+    }
+
+    Limits getLimits() {
+        return limits;
+    }
+
+    FileAccess getFileAccess() {
+        return fileAccess;
+    }
+
+    RunReader getRunReader() {
+        return runReader;
+    }
+
+    /** Returns an empty buffer for each part. */
+    SortBuffer[] acquireSortBuffers() {
+        return Objects.requireNonNullElseGet(
+                idleBuffers.poll(),
+                () -> layout.parts().stream().map(_ -> new SortBuffer()).toArray(SortBuffer[]::new));
+    }
+
+    /** {@code buffers} must be empty. */
+    void releaseSortBuffers(SortBuffer[] buffers) {
+        idleBuffers.add(buffers);
+    }
+
+    /** Leaves their memory to the merges, which follow the scan. */
+    void discardSortBuffers() {
+        idleBuffers.clear();
+    }
+}
