@@ -92,6 +92,11 @@ public final class BackgroundScheduler {
         return hasSpareTime;
     }
 
+    /** For a process in the idle class, which runs only in spare time. */
+    public static void assumeSpareTime() {
+        hasSpareTime = true;
+    }
+
     /**
      * Lets a woken thread run that Linux would keep waiting until the next tick. Does nothing on a saturated machine,
      * where it would starve the caller.

@@ -1,5 +1,10 @@
 package io.quorate.node;
 
+import io.quorate.node.migration.BuildWorkers;
+import io.quorate.platform.IoBudget;
+import io.quorate.platform.IdleProcess;
+import org.jspecify.annotations.Nullable;
+import io.quorate.migration.worker.BuildWorker;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.quorate.base.CloseableStack;
 import io.quorate.base.Deadline;
@@ -271,10 +276,24 @@ public final class Node implements AutoCloseable {
                         store,
                         applyLoop,
                         pacer,
+                        createBuildWorker(),
                         directory.getMigrationDirectory(),
                         diskSpace,
                         options.getProcessorCount()),
                 engine));
+    }
+
+    private @Nullable BuildWorker createBuildWorker() {
+        if (options.memoryProfile() == MemoryProfile.SMALL || !IdleProcess.isSupported()) {
+            return null;
+        }
+        BuildWorker worker = resources.register(new BuildWorker(
+                BuildWorkers.createSettings(
+                        Math.clamp(options.memory().budgetBytes() / 12, 128L << 20, 512L << 20), options.getProcessorCount(), pacer.getWorkerCount()),
+                options.getDataDirectory().getMigrationDirectory().resolve(LocalBuilds.WORKER_DIRECTORY),
+                IoBudget.UNLIMITED));
+        BuildWorkers.registerMetrics(registry, worker);
+        return worker;
     }
 
     private SqlEngine createSqlEngine(DdlService ddlService) {

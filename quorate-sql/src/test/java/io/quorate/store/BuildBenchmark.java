@@ -156,7 +156,7 @@ final class BuildBenchmark implements ApplyExecutor, AutoCloseable {
     private ShadowBuilder openBuilder(ShadowPlan plan) {
         Path buildDirectory = directory.resolve("migrations", String.valueOf(plan.migrationId()));
         ShadowBuilder builder = store.getApplier()
-                .runTask(_ -> ShadowBuilder.open(store, this, new Pacer(workerCount), buildDirectory, plan, () -> {}));
+                .runTask(_ -> ShadowBuilder.open(store, this, new Pacer(workerCount), null, buildDirectory, plan, () -> {}));
         long maxRowsPerSecond = Long.getLong("max.rows.per.second", 0);
         builder.setControls(false, maxRowsPerSecond, maxRowsPerSecond == 0);
         return builder;

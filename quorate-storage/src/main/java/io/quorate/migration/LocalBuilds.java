@@ -1,5 +1,6 @@
 package io.quorate.migration;
 
+import io.quorate.migration.worker.BuildWorker;
 import static java.util.Objects.requireNonNull;
 
 import io.quorate.migration.pacing.Pacer;
@@ -46,6 +47,9 @@ import org.slf4j.LoggerFactory;
 public final class LocalBuilds implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(LocalBuilds.class);
 
+    /** The subdirectory that belongs to the {@link BuildWorker}. */
+    public static final String WORKER_DIRECTORY = "worker";
+
     private static final String RECEIVED_DIRECTORY = "received";
 
     /** A keyspace of release 0.1.0 that no later build reads. */
@@ -59,6 +63,7 @@ public final class LocalBuilds implements AutoCloseable {
     private final Store store;
     private final ApplyExecutor applyExecutor;
     private final Pacer pacer;
+    private final @Nullable BuildWorker worker;
     private final Path directory;
     private final BuildSpeed speed;
     private final TableWriteRates writeRates;
@@ -74,8 +79,15 @@ public final class LocalBuilds implements AutoCloseable {
     private volatile @Nullable LeftOutTable leftOutTable;
     private boolean isAdopting;
 
-    /** {@code changeListener} runs, on any thread, when the phase or the conflicts of a build change. */
+    /** Creates builds that run every task in this process. */
     public LocalBuilds(Store store, ApplyExecutor applyExecutor, Pacer pacer, Path directory, Runnable changeListener) {
+        this(store, applyExecutor, pacer, null, directory, changeListener);
+    }
+
+    /** {@code changeListener} runs, on any thread, when the phase or the conflicts of a build change. */
+    public LocalBuilds(
+            Store store, ApplyExecutor applyExecutor, Pacer pacer, @Nullable BuildWorker worker, Path directory, Runnable changeListener) {
+        this.worker = worker;
         this.store = store;
         this.applyExecutor = applyExecutor;
         this.pacer = pacer;
@@ -403,7 +415,7 @@ public final class LocalBuilds implements AutoCloseable {
     private ShadowBuilder openBuilder(long buildId, ShadowPlan plan) {
         synchronized (exportLock) {
             ShadowBuilder builder = ShadowBuilder.open(
-                    store, deferApplyTasks(lastAttemptsEnd), pacer, resolveDirectory(buildId), plan, changeListener);
+                    store, deferApplyTasks(lastAttemptsEnd), pacer, worker, resolveDirectory(buildId), plan, changeListener);
             exportedBuilders.values().removeIf(ShadowBuilder::isCleanedUp);
             exportedBuilders.put(buildId, builder);
             return builder;
@@ -486,6 +498,7 @@ public final class LocalBuilds implements AutoCloseable {
     private void deleteDirectoriesExcept(List<Path> retained) {
         try {
             Directories.listChildren(Files.createDirectories(directory)).stream()
+                    .filter(path -> !path.endsWith(WORKER_DIRECTORY))
                     .filter(path -> !retained.contains(path) && !(isAdopting && path.endsWith(RECEIVED_DIRECTORY)))
                     .forEach(Directories::deleteRecursively);
             Directories.syncDirectory(directory);

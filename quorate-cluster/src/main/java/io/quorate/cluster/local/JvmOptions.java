@@ -1,5 +1,6 @@
 package io.quorate.cluster.local;
 
+import java.nio.file.Path;
 import io.quorate.cluster.ClusterConfig;
 import io.quorate.cluster.CoordinatorConfig;
 import io.quorate.cluster.MemoryProfile;
@@ -27,6 +28,10 @@ public final class JvmOptions {
             "-Dio.netty.jfr.enabled=false",
             "-Dio.netty.leakDetection.level=disabled");
 
+    /** Cheaper compilations bring a new process and a first migration to full speed sooner. */
+    private static final List<String> QUICK_COMPILATION =
+            List.of("-XX:InlineSmallCode=800", "-XX:LoopOptsCount=5", "-XX:LoopMaxUnroll=1", "-XX:-LoopUnswitching");
+
     /**
      * The kernel closes a killed process's sockets only after it has freed its memory, so huge pages shorten a failover
      * by more than 100 ms. journal/commit-path.md has the measurements behind the options of nodes.
@@ -38,11 +43,6 @@ public final class JvmOptions {
             "-XX:MetaspaceSize=128m",
             "-XX:ParallelGCThreads=4",
             "-XX:CICompilerCount=3",
-            // Cheaper compilations bring a restarted node and a first migration to full speed sooner.
-            "-XX:InlineSmallCode=800",
-            "-XX:LoopOptsCount=5",
-            "-XX:LoopMaxUnroll=1",
-            "-XX:-LoopUnswitching",
             "-XX:Tier3DelayOn=1",
             "-XX:Tier3DelayOff=1",
             "-XX:+UseTransparentHugePages",
@@ -90,7 +90,30 @@ public final class JvmOptions {
     private static final List<String> COORDINATOR =
             List.of("-XX:+UseSerialGC", "-Xms32m", "-Xmx512m", "-XX:TieredStopAtLevel=1");
 
+    /** The standard output is the pipe to the node, so the JVM must not print to it. */
+    private static final List<String> BUILD_WORKER = List.of(
+            "-XX:+UseSerialGC",
+            "-Xms24m",
+            "-Xmn8m",
+            "-XX:MetaspaceSize=64m",
+            "-XX:CICompilerCount=2",
+            "--enable-native-access=ALL-UNNAMED",
+            "-Xlog:disable",
+            "-XX:+DisplayVMOutputToStderr");
+
     private JvmOptions() {}
+
+    /** Returns the command with which a node starts its worker process, on its own JDK and code. */
+    public static List<String> createWorkerCommand(Class<?> mainClass, long heapBytes) {
+        List<String> command = new ArrayList<>();
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.addAll(COMMON);
+        command.addAll(QUICK_COMPILATION);
+        command.addAll(BUILD_WORKER);
+        Installation.findClassArchive().ifPresent(archive -> command.add("-XX:SharedArchiveFile=" + archive));
+        command.addAll(List.of("-Xmx" + (heapBytes >> 20) + "m", "-cp", Installation.getClassPath(), mainClass.getName()));
+        return command;
+    }
 
     /** Returns the environment variables that configure the C library of the process. */
     public static Map<String, String> listEnvironment(ProcessConfig process, ClusterConfig cluster) {
@@ -112,6 +135,7 @@ public final class JvmOptions {
     private static List<String> listStandardNodeOptions(NodeMemory memory) {
         long heapMib = memory.getHeapBytes() >> 20;
         List<String> options = new ArrayList<>(STANDARD_NODE);
+        options.addAll(QUICK_COMPILATION);
         options.addAll(
                 List.of("-Xmx" + heapMib + "m", "-Xms" + heapMib * 5 / 8 + "m", "-Xmn" + heapMib * 5 / 16 + "m"));
         return options;

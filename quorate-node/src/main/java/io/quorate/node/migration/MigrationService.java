@@ -1,5 +1,7 @@
 package io.quorate.node.migration;
 
+import org.jspecify.annotations.Nullable;
+import io.quorate.migration.worker.BuildWorker;
 import io.quorate.cluster.Names;
 import io.quorate.cluster.admin.GroupEvent;
 import io.quorate.cluster.admin.NodeStatus;
@@ -53,6 +55,7 @@ public final class MigrationService implements AutoCloseable {
             Store store,
             ApplyExecutor applyExecutor,
             Pacer pacer,
+            @Nullable BuildWorker worker,
             Path directory,
             DiskSpace diskSpace,
             double processorCount) {}
@@ -84,7 +87,7 @@ public final class MigrationService implements AutoCloseable {
         this.local = local;
         waiters = new MigrationWaiters(local.store(), local.pacer());
         builds = new LocalBuilds(
-                local.store(), local.applyExecutor(), local.pacer(), local.directory(), scheduler::requestStep);
+                local.store(), local.applyExecutor(), local.pacer(), local.worker(), local.directory(), scheduler::requestStep);
         storedMigrations = StoredMigrations.register(local.store(), builds, this::queueChange);
         reports = new ReportExchange(group.replica(), group.messenger(), builds, local.pacer());
         Supplier<Migrations> migrations = storedMigrations::getMigrations;

@@ -60,6 +60,7 @@ public final class Pacer {
     private long adjustmentNanos = System.nanoTime();
     private long writeReadingNanos = adjustmentNanos;
     private long nextPauseNanos = adjustmentNanos;
+    private long pauseEndNanos = adjustmentNanos;
     private long lastEpoch;
     private volatile @Nullable String throttleReason;
 
@@ -120,6 +121,7 @@ public final class Pacer {
     public synchronized void recordEpoch(long epoch, long nowNanos) {
         if (epoch != lastEpoch && lastEpoch > 0 && nowNanos - nextPauseNanos >= 0) {
             workerTime.reserve(PROMOTION_PAUSE_NANOS, nowNanos);
+            pauseEndNanos = nowNanos + PROMOTION_PAUSE_NANOS;
             nextPauseNanos = nowNanos + MIN_PAUSE_INTERVAL_NANOS;
         }
         lastEpoch = epoch;
@@ -157,14 +159,27 @@ public final class Pacer {
             return pauseNanos;
         }
 
-        if (nowNanos - adjustmentNanos >= ADJUSTMENT_INTERVAL_NANOS) {
-            adjustmentNanos = nowNanos;
-            adjustBudget();
-        }
+        adjustBudgetIfDue(nowNanos);
         return workerTime.reserve((long) (workNanos / budget), nowNanos);
     }
 
-    private void adjustBudget() {
+    /**
+     * Returns whether tasks in the idle class, which need no budget, must wait. A build that has them calls it
+     * continually, which keeps its latencies out of the baselines.
+     */
+    synchronized boolean pollPause(long nowNanos) {
+        if (baselinePauses.pollRemainingNanos(nowNanos) > 0) {
+            return true;
+        }
+        adjustBudgetIfDue(nowNanos);
+        return nowNanos - pauseEndNanos < 0;
+    }
+
+    private void adjustBudgetIfDue(long nowNanos) {
+        if (nowNanos - adjustmentNanos < ADJUSTMENT_INTERVAL_NANOS) {
+            return;
+        }
+        adjustmentNanos = nowNanos;
         localSignals.forEach((name, signal) -> unusedReadings.put(name, signal.takeReading()));
         Map.Entry<String, LatencyReading> worst = Collections.max(
                 unusedReadings.entrySet(),

@@ -1,5 +1,6 @@
 package io.quorate.migration.pacing;
 
+import io.quorate.platform.IoBudget;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -40,6 +41,7 @@ public final class Throttle {
     private final RowBudget rowBudget = new RowBudget();
     private volatile boolean cancelled;
     private volatile boolean isDiskSpaceLow;
+    private volatile boolean canUseWorker;
     private volatile FileAccess fileAccess = FileAccess.CACHED;
     private int runningTaskCount;
 
@@ -52,6 +54,23 @@ public final class Throttle {
         this.pacer = pacer;
         this.nanoClock = nanoClock;
         this.processorClock = processorClock;
+    }
+
+    /** Returns a throttle that only cancels, for a task in the idle class. */
+    public static Throttle createUnpaced(IoBudget ioBudget) {
+        Throttle throttle = new Throttle(new Pacer(1));
+        throttle.setControls(false, 0, true);
+        return throttle;
+    }
+
+    /** Records whether the build may send its tasks to a process in the idle class, where the budget does not limit them. */
+    public void setWorkerUsable(boolean isUsable) {
+        canUseWorker = isUsable;
+    }
+
+    /** An urgent build cannot wait for spare processor time. */
+    public boolean usesWorker() {
+        return canUseWorker && !isUrgent();
     }
 
     /**
@@ -154,7 +173,7 @@ public final class Throttle {
         if (controls.maxRowsPerSecond() > 0) {
             return "max_rows_per_second(" + controls.maxRowsPerSecond() + ")";
         }
-        return controls.urgent() ? null : pacer.getThrottleReason();
+        return controls.urgent() || canUseWorker ? null : pacer.getThrottleReason();
     }
 
     /** Sleeps for {@code nanos}, or until the controls change. */
@@ -193,7 +212,11 @@ public final class Throttle {
     public synchronized boolean canStartTask() {
         checkNotCancelled();
         Controls controls = state.controls();
-        return !controls.paused() && !isDiskSpaceLow && (controls.urgent() || runningTaskCount <= pacer.getBudget());
+        if (controls.paused() || isDiskSpaceLow) {
+            return false;
+        }
+        return controls.urgent()
+                || (canUseWorker ? !pacer.pollPause(nanoClock.getAsLong()) : runningTaskCount <= pacer.getBudget());
     }
 
     /** Starts a task for which {@link #canStartTask} has returned true. */

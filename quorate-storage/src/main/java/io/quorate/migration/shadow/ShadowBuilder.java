@@ -1,5 +1,6 @@
 package io.quorate.migration.shadow;
 
+import io.quorate.migration.worker.BuildWorker;
 import static java.util.Objects.requireNonNull;
 
 import io.quorate.migration.pacing.Pacer;
@@ -111,6 +112,7 @@ public final class ShadowBuilder implements AutoCloseable {
     /**
      * Starts or resumes the build. After a restart, call it before applying any entry.
      *
+     * @param worker null to run every task in this process
      * @param directory for the files of this migration only, on the file system of the store
      * @param changeListener called, on any thread, when a task or phase ends and when conflicts appear or disappear
      */
@@ -118,13 +120,15 @@ public final class ShadowBuilder implements AutoCloseable {
             Store store,
             ApplyExecutor applyExecutor,
             Pacer pacer,
+            @Nullable BuildWorker worker,
             Path directory,
             ShadowPlan plan,
             Runnable changeListener) {
         BuildLimits limits = BuildLimits.createDefault(pacer.getWorkerCount());
+        Throttle throttle = new Throttle(pacer);
         return new ShadowBuilder(
                 new BuildEnvironment(
-                        store, applyExecutor, ShadowLayout.fromPlan(plan), limits, new Throttle(pacer), changeListener, TaskRunner.IN_NODE),
+                        store, applyExecutor, ShadowLayout.fromPlan(plan), limits, throttle, changeListener, worker == null ? TaskRunner.IN_NODE : new WorkerTaskRunner(worker, throttle)),
                 directory);
     }
 
@@ -323,6 +327,7 @@ public final class ShadowBuilder implements AutoCloseable {
                 || (current != null && current.capture().hasFailed());
         long migrationId = environment.plan().migrationId();
         if (isAttemptInvalid) {
+            environment.taskRunner().recordInvalidAttempt();
             LOG.error("migration {}: the build is invalid and will be discarded", migrationId, cause);
         } else if (errorCount < EARLY_RETRY_DELAYS.size()) {
             LOG.warn("migration {}: a build task failed and will be repeated", migrationId, cause);

@@ -11,4 +11,12 @@ interface TaskRunner {
 
     /** Blocks until the files of the result are in {@code buildDirectory} and their contents are durable. */
     TaskResult runTask(PreparedTask task, TaskJob job, Path buildDirectory, WorkMeter meter) throws IOException;
+
+    /** Returns whether the tasks for a table of {@code tableBytes} can now run in a worker process. */
+    default boolean canUseWorker(long tableBytes) {
+        return false;
+    }
+
+    /** Records that the build has discarded all its work as invalid. */
+    default void recordInvalidAttempt() {}
 }

@@ -41,6 +41,7 @@ final class TaskScheduler {
     private final InitialSource initialSource;
     private final CatchUp catchUp;
     private final TaskJob job;
+    private final long tableBytes;
     private final List<Pass> verificationPasses;
     private final Deque<OpenTask> openTasks = new ArrayDeque<>();
     private final Semaphore finishedTasks = new Semaphore(0);
@@ -53,6 +54,7 @@ final class TaskScheduler {
         capture = context.capture();
         work = context.work();
         catchUp = new CatchUp(context);
+        tableBytes = context.keyspaces().source().estimateBytes();
         job = new TaskJob(context.layout(), context.limits(), environment.throttle().getFileAccess());
         verificationPasses = Stream.<Pass>concat(
                         context.layout().parts().stream().map(part -> new ReadBack(context, part)),
@@ -83,6 +85,7 @@ final class TaskScheduler {
         environment.throttle().checkNotCancelled();
         capture.checkNotFailed();
         conflictMonitor.checkNotFailed();
+        environment.throttle().setWorkerUsable(environment.taskRunner().canUseWorker(tableBytes));
         if (environment.throttle().getMaxRowsPerSecond() > 0) {
             // Repeated tasks get only the workers that the row limit leaves idle.
             startTasks(passes, false);
