@@ -1,6 +1,5 @@
 package io.quorate.platform;
 
-import java.util.Map;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
@@ -22,12 +21,6 @@ public final class IdleProcess {
 
     private static final int PR_SET_PDEATHSIG = 1;
     private static final long SIGKILL = 9;
-
-    private static final LinuxFunction SYSCALL =
-            new LinuxFunction("syscall", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG));
-    private static final Map<String, Long> IOPRIO_SET_BY_ARCHITECTURE = Map.of("amd64", 251L, "aarch64", 30L);
-    private static final long IOPRIO_WHO_PROCESS = 1;
-    private static final long LOWEST_BEST_EFFORT_PRIORITY = (2 << 13) | 7;
 
     /** What the threads of a process do at one moment. */
     public enum Activity {
@@ -66,19 +59,10 @@ public final class IdleProcess {
             for (Path thread : threads) {
                 // A single thread can have ended since it was listed.
                 isApplied |= visitedThreads.add(thread)
-                        && lowerThreadPriority(Long.parseLong(thread.toFile().getName()));
+                        && SchedulingClass.IDLE.applyTo(Long.parseLong(thread.toFile().getName()));
             }
         }
         return isApplied;
-    }
-
-    /** Without an I/O priority of its own, the thread would get the idle one, in which a busy disk serves it only after seconds. */
-    private static boolean lowerThreadPriority(long threadId) {
-        Long syscallNumber = IOPRIO_SET_BY_ARCHITECTURE.get(System.getProperty("os.arch"));
-        if (syscallNumber != null) {
-            var _ = SYSCALL.call(syscallNumber, IOPRIO_WHO_PROCESS, threadId, LOWEST_BEST_EFFORT_PRIORITY);
-        }
-        return SchedulingClass.IDLE.applyTo(threadId);
     }
 
     public void preferForOutOfMemoryKill() throws IOException {

@@ -37,6 +37,12 @@ enum SchedulingClass {
     /** Older C libraries have no wrapper for {@code sched_setattr}. */
     private static final Map<String, Long> SCHED_SETATTR_BY_ARCHITECTURE = Map.of("amd64", 314L, "aarch64", 274L);
 
+    private static final LinuxFunction IO_PRIORITY_SYSCALL =
+            new LinuxFunction("syscall", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG));
+    private static final Map<String, Long> IOPRIO_SET_BY_ARCHITECTURE = Map.of("amd64", 251L, "aarch64", 30L);
+    private static final long IOPRIO_WHO_PROCESS = 1;
+    private static final long LOWEST_BEST_EFFORT_PRIORITY = (2 << 13) | 7;
+
     private static final long NO_FLAGS = 0;
 
     // The layout of struct sched_attr.
@@ -62,8 +68,19 @@ enum SchedulingClass {
 
     /** Returns false if the system has no such class or the process lacks the permission. */
     boolean applyTo(long threadId) {
+        if (this == IDLE) {
+            keepBestEffortIoClass(threadId);
+        }
         // The idle policy keeps the thread's previous nice value and time slice.
         return (this != IDLE || setAttributes(threadId, BATCH.policy)) && setAttributes(threadId, policy);
+    }
+
+    /** The idle policy implies the idle I/O class, whose requests wait while the disk has any other. */
+    private static void keepBestEffortIoClass(long threadId) {
+        Long syscallNumber = IOPRIO_SET_BY_ARCHITECTURE.get(System.getProperty("os.arch"));
+        if (syscallNumber != null) {
+            var _ = IO_PRIORITY_SYSCALL.call(syscallNumber, IOPRIO_WHO_PROCESS, threadId, LOWEST_BEST_EFFORT_PRIORITY);
+        }
     }
 
     private boolean setAttributes(long threadId, int policyNumber) {
