@@ -17,7 +17,7 @@ public final class BuildWorkers {
     /** The worker's memory outside its heap, without the pages of files that it shares with the node. */
     private static final long JVM_OVERHEAD_BYTES = 40L << 20;
 
-    private static final double FLOOR_SHARE = 0.1;
+    private static final double FLOOR_SHARE = Integer.getInteger("floor", 10) / 100.0;
     private static final double MIN_FLOOR_PROCESSOR_COUNT = 0.2;
     private static final double MAX_FLOOR_PROCESSOR_COUNT = 1;
 
@@ -28,7 +28,7 @@ public final class BuildWorkers {
         long heapBytes = memoryBytes - JVM_OVERHEAD_BYTES;
         return new WorkerSettings(
                 JvmOptions.createWorkerCommand(WorkerMain.class, heapBytes),
-                WorkerMain.computeMaxTaskCount(heapBytes, threadCount),
+                Integer.getInteger("tasks", WorkerMain.computeMaxTaskCount(heapBytes, threadCount)),
                 Math.clamp(FLOOR_SHARE * processorCount, MIN_FLOOR_PROCESSOR_COUNT, MAX_FLOOR_PROCESSOR_COUNT),
                 MIN_TABLE_BYTES);
     }

@@ -172,7 +172,7 @@ public final class Pacer {
             return true;
         }
         adjustBudgetIfDue(nowNanos);
-        return nowNanos - pauseEndNanos < 0;
+        return nowNanos - pauseEndNanos < 0 && !Boolean.getBoolean("nopause");
     }
 
     private void adjustBudgetIfDue(long nowNanos) {

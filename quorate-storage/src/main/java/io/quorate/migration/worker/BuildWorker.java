@@ -82,6 +82,7 @@ public final class BuildWorker implements AutoCloseable {
     private byte @Nullable [] receivedResult;
     private boolean isClosed;
     private long lastTaskId;
+    private int quietTicks;
     private long workerTaskCount;
     private long nodeTaskCount;
     private long failureCount;
@@ -170,6 +171,11 @@ public final class BuildWorker implements AutoCloseable {
         synchronized (this) {
             processorNanos += tick.processorNanos();
             handleInput(tick);
+            if (!openTasks.isEmpty()) {
+                quietTicks = 0;
+            } else if (++quietTicks == 5 && lastTaskId > 0) {
+                LOG.info("STATS {}+{} {}s", workerTaskCount, nodeTaskCount, processorNanos / 100_000_000 / 10.0);
+            }
         }
     }
 
