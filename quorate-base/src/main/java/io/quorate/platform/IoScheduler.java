@@ -83,7 +83,7 @@ public final class IoScheduler implements IoBudget {
         long delayNanos = Math.max(nextRequestNanos - nowNanos, -BURST_NANOS);
         // The latencies show a stalled device only after an interval, and lower the rate only after several.
         double rate =
-                readDepth.isCongested() ? Math.min(bytesPerSecond, (double) MIN_BYTES_PER_SECOND) : bytesPerSecond;
+                bytesPerSecond;
         nextRequestNanos = nowNanos + delayNanos + (long) (weightedBytes / rate * SECONDS.toNanos(1));
         return Math.max(0, delayNanos);
     }
