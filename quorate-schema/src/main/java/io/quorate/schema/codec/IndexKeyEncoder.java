@@ -50,6 +50,10 @@ public final class IndexKeyEncoder {
         row.setRow(bytes, offset, length);
     }
 
+    void setRow(byte[] bytes, int[] fieldOffsets) {
+        row.setRow(bytes, fieldOffsets);
+    }
+
     /** Appends the current row's stored key, and returns the length of its index columns or {@link #HAS_NULL}. */
     public int appendKey(int indexNumber, ByteWriter output) {
         byte[] bytes = row.getBytes();

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 /** The offsets of the leading fields of one encoded row at a time. Not thread-safe. */
 final class ParsedRow {
     private final byte[][] initialFields;
-    private final int[] offsets;
+    private final int[] parsedOffsets;
+    private int[] offsets;
     private final ByteWriter completedRow = new ByteWriter(0);
     private byte[] bytes = completedRow.array();
 
@@ -20,14 +21,23 @@ final class ParsedRow {
                 id -> table.findColumnById(id)
                         .map(ValueCodec::encodeInitialValue)
                         .orElse(new byte[] {Fields.NULL}));
-        offsets = new int[fieldCount + 1];
+        parsedOffsets = new int[fieldCount + 1];
+        offsets = parsedOffsets;
     }
 
-    void setRow(byte[] row, int offset, int length) {
-        // A reference store has a write barrier, and a scan passes one array for all rows.
+    /** Adopts a complete row whose {@code fieldOffsets} are known. */
+    void setRow(byte[] row, int[] fieldOffsets) {
+        // A reference store has a write barrier, and a scan passes the same arrays for all rows.
         if (bytes != row) {
             bytes = row;
         }
+        if (offsets != fieldOffsets) {
+            offsets = fieldOffsets;
+        }
+    }
+
+    void setRow(byte[] row, int offset, int length) {
+        setRow(row, parsedOffsets);
         int position = offset;
         for (int id = 0; id < initialFields.length; id++) {
             if (position >= offset + length) {

@@ -85,7 +85,7 @@ public final class RowConverter {
     private record ConvertValue(Column source, Column target, boolean isChecked) implements Step {}
 
     /** Rejects a row in which a dropped column has another value than {@code initialField}. */
-    private record RequireInitialValue(Column droppedColumn, byte[] initialField) implements Step {}
+    private record RequireInitialValue(Column droppedColumn, byte[] initialField) {}
 
     /** Converts the value of a column that gains AUTO_INCREMENT, and rejects 0 and NULL. */
     private record RequireNumber(ConvertValue conversion) implements Step {}
@@ -94,6 +94,11 @@ public final class RowConverter {
 
     private final ParsedRow row;
     private final Step[] steps;
+    private final RequireInitialValue[] requiredValues;
+
+    /** By column id, the offsets of the fields that {@code steps} have written for the last row, and then its end. */
+    private final int[] targetOffsets;
+
     private final @Nullable RowCompletion completion;
     private final ZoneId zone;
     private final ConversionVersion version;
@@ -160,6 +165,7 @@ public final class RowConverter {
                 : new RowCompletion(source, target, expressions, version, compiler, changeHandler);
         List<Step> planned = new ArrayList<>();
         int fieldCount = RowCodec.countFields(target.columns());
+        targetOffsets = new int[fieldCount + 1];
         for (int id = 0; id < fieldCount; id++) {
             Step step = planStep(
                     new TableChange(source, target),
@@ -173,12 +179,11 @@ public final class RowConverter {
                 planned.add(step);
             }
         }
-        if (check == ValueCheck.LOSSLESS_WITH_DROPPED_COLUMNS) {
-            new TableChange(source, target)
-                    .listDroppedColumns()
-                    .forEach(column ->
-                            planned.add(new RequireInitialValue(column, ValueCodec.encodeInitialValue(column))));
-        }
+        requiredValues = new TableChange(source, target)
+                .listDroppedColumns().stream()
+                .filter(_ -> check == ValueCheck.LOSSLESS_WITH_DROPPED_COLUMNS)
+                .map(column -> new RequireInitialValue(column, ValueCodec.encodeInitialValue(column)))
+                .toArray(RequireInitialValue[]::new);
         steps = planned.toArray(Step[]::new);
     }
 
@@ -226,18 +231,23 @@ public final class RowConverter {
         row.setRow(bytes, offset, length);
         int initialLength = output.length();
         try {
+            int id = 0;
             for (Step step : steps) {
+                targetOffsets[id++] = output.length();
                 switch (step) {
-                    case CopyFields copy -> row.copyFields(copy.firstId, copy.endId, output);
+                    case CopyFields copy -> id = copyFields(copy, output);
                     case ConvertField convert -> convertField(convert, output);
                     case WriteRowId rowId -> rowId.writeField(bytes, offset, length, output);
                     case WriteNumberedRowId rowId -> rowId.writeField(row, output);
                     case WriteConstant constant -> output.writeBytes(constant.field);
                     case ConvertValue convert -> convertValue(convert, output);
                     case RequireNumber required -> convertRequiredNumber(required.conversion, output);
-                    case RequireInitialValue required -> checkInitialValue(required);
                     case RejectRow reject -> throw ColumnConversion.createMissingValueError(reject.addedColumn);
                 }
+            }
+            targetOffsets[id] = output.length();
+            for (RequireInitialValue required : requiredValues) {
+                checkInitialValue(required);
             }
             if (completion != null) {
                 completion.completeRow(row, output, initialLength);
@@ -246,6 +256,30 @@ public final class RowConverter {
             output.truncate(initialLength);
             throw e;
         }
+    }
+
+    /**
+     * Like {@link #convertRow(byte[], int, int, ByteWriter)}, and makes the result the row of {@code targetKeys} until the
+     * next conversion, which usually need not parse it.
+     */
+    public void convertRow(byte[] bytes, int offset, int length, ByteWriter output, IndexKeyEncoder targetKeys) {
+        int start = output.length();
+        convertRow(bytes, offset, length, output);
+        if (completion == null) {
+            targetKeys.setRow(output.array(), targetOffsets);
+        } else {
+            targetKeys.setRow(output.array(), start, output.length() - start);
+        }
+    }
+
+    /** Returns the id of the next field. */
+    private int copyFields(CopyFields copy, ByteWriter output) {
+        int shift = output.length() - row.getOffset(copy.firstId);
+        for (int id = copy.firstId + 1; id < copy.endId; id++) {
+            targetOffsets[id] = row.getOffset(id) + shift;
+        }
+        row.copyFields(copy.firstId, copy.endId, output);
+        return copy.endId;
     }
 
     private void checkInitialValue(RequireInitialValue required) {

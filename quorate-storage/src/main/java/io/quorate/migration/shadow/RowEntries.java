@@ -60,11 +60,10 @@ final class RowEntries {
         } else {
             convertedRow.reset();
             try {
-                converter.convertRow(row, rowOffset, rowLength, convertedRow);
+                converter.convertRow(row, rowOffset, rowLength, convertedRow, encoder);
             } catch (SqlException e) {
                 return e;
             }
-            encoder.setRow(convertedRow.array(), 0, convertedRow.length());
         }
         entries.reset();
         for (int number = 0; number < parts.length; number++) {
