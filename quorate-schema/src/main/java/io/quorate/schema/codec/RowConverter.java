@@ -181,9 +181,9 @@ public final class RowConverter {
         }
         requiredValues = new TableChange(source, target)
                 .listDroppedColumns().stream()
-                .filter(_ -> check == ValueCheck.LOSSLESS_WITH_DROPPED_COLUMNS)
-                .map(column -> new RequireInitialValue(column, ValueCodec.encodeInitialValue(column)))
-                .toArray(RequireInitialValue[]::new);
+                        .filter(_ -> check == ValueCheck.LOSSLESS_WITH_DROPPED_COLUMNS)
+                        .map(column -> new RequireInitialValue(column, ValueCodec.encodeInitialValue(column)))
+                        .toArray(RequireInitialValue[]::new);
         steps = planned.toArray(Step[]::new);
     }
 

@@ -47,6 +47,7 @@ class ShadowBuilderPropertyTest {
     private int remainingExports;
     private long maxRowsPerSecond;
     private boolean movesKeys;
+    private boolean replaysSlowly;
 
     static LongStream generateSeeds() {
         long firstSeed = Long.getLong("shadow.first.seed", 1);
@@ -89,6 +90,18 @@ class ShadowBuilderPropertyTest {
         maxStepsPerCrash = 300;
         remainingExports = 4;
 
+        runMigration(random.nextBoolean());
+    }
+
+    /** Tasks run, and the node crashes again, while the files of earlier tasks are ahead of the source. */
+    @ParameterizedTest
+    @MethodSource("generateFewSeeds")
+    void matchesModelWhenReplayIsSlow(long seed) throws IOException {
+        random = new Random((seed << 24) ^ 0x9E3779B97F4A7C15L);
+        workerCount = 2;
+        maxStepsPerCrash = 20;
+        replaysSlowly = true;
+        movesKeys = seed % 2 == 0;
         runMigration(random.nextBoolean());
     }
 
@@ -342,11 +355,18 @@ class ShadowBuilderPropertyTest {
         openBuilder();
     }
 
-    private void openBuilder() {
+    private void openBuilder() throws IOException {
         Throttle throttle = new Throttle(new Pacer(workerCount));
         throttle.setControls(false, maxRowsPerSecond, maxRowsPerSecond == 0);
         crashTrigger =
                 new CrashTrigger(scenario.node.getBuildDirectory(), throttle, 1 + random.nextInt(maxStepsPerCrash));
-        scenario.node.openBuilder(scenario.plan, limits, throttle, crashTrigger);
+        scenario.node.openBuilderWithoutReplay(scenario.plan, limits, throttle, crashTrigger);
+        while (replaysSlowly && scenario.node.applyEntries(random.nextInt(4))) {
+            scenario.sleepBriefly();
+            if (crashTrigger.hasFired()) {
+                restartNode();
+            }
+        }
+        scenario.node.applyLog();
     }
 }

@@ -11,13 +11,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Gatherers;
 
 /** Takes a build through its passes on the calling thread, from where its manifest ends (journal/range-pipeline.md). */
 final class BuildPipeline {
     private static final long REPLAY_POLL_NANOS = MILLISECONDS.toNanos(5);
-
-    private static final int RESULTS_PER_STEP = 16;
 
     /** A drop stalls apply briefly, so it waits until a prompt cut-over is unlikely. */
     private static final long DELTA_RETENTION_NANOS = MILLISECONDS.toNanos(5000);
@@ -47,10 +44,11 @@ final class BuildPipeline {
         environment.throttle().setFileAccess(context.selectFileAccess());
         Directories.deleteRecursively(context.getLinkDirectory());
         Files.createDirectory(context.getLinkDirectory());
-        recoverTasks(unmergedResults);
+        ResultMerger merger = new ResultMerger(context, unmergedResults, isSourceFinal);
+        recoverTasks(merger);
         InitialSource initialSource = InitialSource.measureOnce(context);
         try (ConflictMonitor conflictMonitor = new ConflictMonitor(context)) {
-            TaskScheduler scheduler = new TaskScheduler(context, conflictMonitor, initialSource);
+            TaskScheduler scheduler = new TaskScheduler(context, conflictMonitor, initialSource, merger);
             context.progress().startPhase(Phase.BACKFILL);
 
             scheduler.runPass(new Backfill(context, Task.Kind.SCAN, initialSource));
@@ -69,23 +67,18 @@ final class BuildPipeline {
         }
     }
 
-    /** Completes the ranges of the recorded tasks, once log replay has recorded every change that their files contain. */
-    private void recoverTasks(List<TaskResult> unmergedResults) throws IOException {
+    /**
+     * Completes the ranges of the recorded tasks. Their files can contain changes that log replay has yet to reach, but
+     * the last write to each key is the same whether replay writes to those ranges directly or through the delta.
+     */
+    private void recoverTasks(ResultMerger merger) throws IOException {
         capture.checkNotFailed();
-        while (environment.store().getAppliedIndex() < context.work().getMaxLogIndex()
-                && !isSourceFinal.getAsBoolean()
-                && !environment
-                        .store()
-                        .hasStagedWrites(environment.plan().source().id())) {
+        // The detector would take the entry of a replayed insert for that of another row.
+        while (OverwriteDetector.isEnabledFor(context.layout()) && !merger.isReplayComplete()) {
             environment.throttle().sleep(REPLAY_POLL_NANOS);
         }
-        for (List<TaskResult> group : unmergedResults.stream()
-                .gather(Gatherers.windowFixed(RESULTS_PER_STEP))
-                .toList()) {
-            environment.runOnApplyThread(batch -> group.forEach(result -> capture.mergeResult(result, batch)));
-        }
         new CatchUp(context).completeRanges(true);
-        environment.runOnApplyThread(capture::markCurrent);
+        merger.mergeResults();
     }
 
     /** A duplicate in an index is described by its row, which the key owners locate if there are any. Copied indexes

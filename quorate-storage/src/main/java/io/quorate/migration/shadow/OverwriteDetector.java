@@ -30,7 +30,11 @@ final class OverwriteDetector {
         this.store = store;
         this.keyspaces = keyspaces;
         rows = layout.parts().getFirst();
-        isEnabled = layout.rewritesRows()
+        isEnabled = isEnabledFor(layout);
+    }
+
+    static boolean isEnabledFor(ShadowLayout layout) {
+        return layout.rewritesRows()
                 && !layout.hasKeyOwners()
                 && !hasSamePrimaryKey(layout.plan().source(), layout.plan().target());
     }

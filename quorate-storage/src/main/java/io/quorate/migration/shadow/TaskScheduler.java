@@ -39,6 +39,7 @@ final class TaskScheduler {
     private final CompletedWork work;
     private final ConflictMonitor conflictMonitor;
     private final InitialSource initialSource;
+    private final ResultMerger merger;
     private final CatchUp catchUp;
     private final TaskJob job;
     private final long tableBytes;
@@ -46,7 +47,9 @@ final class TaskScheduler {
     private final Deque<OpenTask> openTasks = new ArrayDeque<>();
     private final Semaphore finishedTasks = new Semaphore(0);
 
-    TaskScheduler(BuildContext context, ConflictMonitor conflictMonitor, InitialSource initialSource) {
+    TaskScheduler(
+            BuildContext context, ConflictMonitor conflictMonitor, InitialSource initialSource, ResultMerger merger) {
+        this.merger = merger;
         this.context = context;
         this.conflictMonitor = conflictMonitor;
         this.initialSource = initialSource;
@@ -97,6 +100,7 @@ final class TaskScheduler {
         capture.listReaders().forEach(reader -> reader.recordFlushedIndex(flushedIndex));
         waitForFinishedTask();
         recordFinishedTasks();
+        merger.mergeResults();
     }
 
     private void startTasks(List<Pass> passes, boolean includesRepeated) throws IOException {
@@ -117,6 +121,7 @@ final class TaskScheduler {
         Frontier limit = pass.getLimit();
         if (!limit.isAheadOf(from)
                 || isWindowFull()
+                || (!merger.isCurrent() && (verificationPasses.contains(pass) || merger.isFull()))
                 || capture.isConflictSetFull()
                 || !environment.throttle().canStartTask()
                 || !(isRepeated(pass.getKind(), pass.getPartNumber(), from) ? includesRepeated : isWithinRowLimit())) {
@@ -231,10 +236,7 @@ final class TaskScheduler {
         context.manifest().recordTasks(results, context.progress().encodeState());
         results.forEach(this::addProgress);
         environment.changeListener().run();
-        var _ = environment.submitToApplyThread(batch -> {
-            results.forEach(result -> capture.mergeResult(result, batch));
-            return true;
-        });
+        merger.addResults(results);
     }
 
     private void addProgress(TaskResult result) {

@@ -129,6 +129,33 @@ class ShadowBuilderTest {
     }
 
     @Test
+    void copiesButVerifiesNothingBeforeReplayHasReachedItsRecordedTasks() {
+        node.getStore().flush();
+        BuildLimits limits = new BuildLimits(1 << 10, 1 << 10, 1 << 10, 100, 10, 10, 10, Long.MAX_VALUE);
+        throttle.setControls(true, 0, false);
+        node.openBuilder(scenario.plan, limits, throttle, () -> {});
+        waitForPhase(Phase.BACKFILL);
+        node.getStore().flush();
+        for (int id = 0; id < ROW_COUNT; id += 9) {
+            writeChange(encodeRow(id, id), id % 2 == 0 ? null : encodeRow(id + ROW_COUNT, -id));
+        }
+        throttle.setControls(false, 200, false);
+        scenario.waitUntil(() -> node.getBuilder().getProgress().copiedRowCount() > 0);
+        node.crashAndReopenStore();
+
+        node.openBuilderWithoutReplay(scenario.plan, limits, new Throttle(new Pacer(2)), () -> {});
+        waitForPhase(Phase.VERIFY);
+        assertThat(node.confirmReady()).isFalse();
+        node.applyLog();
+
+        scenario.waitUntil(() -> {
+            assertThat(node.getBuilder().getProgress().failure()).isNull();
+            return node.confirmReady();
+        });
+        assertThat(countShadowRows()).isEqualTo(ROW_COUNT - Math.ceilDiv(ROW_COUNT, 18));
+    }
+
+    @Test
     void continuesADryRunAfterEveryTaskAndReportsOnlyConflictsThatHaveExisted(@TempDir Path directory) {
         writeChange(encodeRow(500, 500), new ModelTable(node.getSource()).encodeRow(Map.of(0, "500")));
         writeChange(encodeRow(900, 900), encodeRow(900, 100));

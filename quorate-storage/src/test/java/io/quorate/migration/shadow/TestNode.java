@@ -109,11 +109,15 @@ final class TestNode implements ApplyExecutor, AutoCloseable {
 
     /** Opens the builder, and then replays the log while the builder runs, as a restarted node does. */
     void openBuilder(ShadowPlan plan, BuildLimits limits, Throttle throttle, Runnable changeListener) {
+        openBuilderWithoutReplay(plan, limits, throttle, changeListener);
+        applyLog();
+    }
+
+    void openBuilderWithoutReplay(ShadowPlan plan, BuildLimits limits, Throttle throttle, Runnable changeListener) {
         BuildEnvironment environment = new BuildEnvironment(
                 store, this::submitMeasured, ShadowLayout.fromPlan(plan), limits, throttle, changeListener, taskRunner);
         builder =
                 submit(_ -> new ShadowBuilder(environment, getBuildDirectory())).join();
-        applyLog();
     }
 
     /** Opens the builder, and replays the whole log before the builder can use the apply thread. */
@@ -190,12 +194,19 @@ final class TestNode implements ApplyExecutor, AutoCloseable {
         CompletableFuture.runAsync(store::close, applyThread).join();
     }
 
-    private void applyLog() {
-        for (long next = store.getAppliedIndex() + 1; next <= log.size(); next++) {
+    void applyLog() {
+        applyEntries(log.size());
+    }
+
+    /** Applies up to {@code maxCount} entries, and returns whether the log has more. */
+    boolean applyEntries(int maxCount) {
+        long lastIndex = Math.min(log.size(), store.getAppliedIndex() + maxCount);
+        for (long next = store.getAppliedIndex() + 1; next <= lastIndex; next++) {
             long index = next;
             byte[] payload = log.get((int) index - 1);
             assertThat(submit(_ -> store.getApplier().apply(index, payload)).join())
                     .isEqualTo(ApplyResult.APPLIED);
         }
+        return lastIndex < log.size();
     }
 }
