@@ -23,6 +23,9 @@ record BuildContext(
         implements StepRunner {
     private static final int MAX_LIMITED_TASK_SECONDS = 8;
 
+    /** The first range of a pass is smaller, because RocksDB reads it, in the node and at several times the cost. */
+    private static final int FIRST_TASK_DIVISOR = 16;
+
     /** Above this many entries, the size limit of a task is close enough, and counting them would be slow. */
     private static final long MAX_COUNTED_ENTRIES = 32 << 10;
 
@@ -68,9 +71,13 @@ record BuildContext(
         long maxEntryCount = Math.min(environment.throttle().getMaxRowsPerSecond(), MAX_COUNTED_ENTRIES)
                 * taskSeconds
                 * entriesPerLimitedRow;
+        long taskBytes = getTaskBytes();
+        if (bounds.end() == null && keyspaces.source().estimateBytes() > FIRST_TASK_DIVISOR * taskBytes) {
+            taskBytes /= FIRST_TASK_DIVISOR;
+        }
         return maxEntryCount > 0 && maxEntryCount < MAX_COUNTED_ENTRIES
-                ? RangeSplitter.countBackFromEnd(keyspace, bounds, getTaskBytes(), maxEntryCount)
-                : RangeSplitter.findLastRangeStart(keyspace, bounds, getTaskBytes());
+                ? RangeSplitter.countBackFromEnd(keyspace, bounds, taskBytes, maxEntryCount)
+                : RangeSplitter.findLastRangeStart(keyspace, bounds, taskBytes);
     }
 
     @Override
