@@ -23,6 +23,9 @@ import java.util.stream.Stream;
 final class TaskScheduler {
     private static final long POLL_MILLIS = 10;
 
+    /** The flushed index is read from a table file. */
+    private static final long FLUSH_CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
+
     /** Finished tasks can wait for an earlier one without leaving their workers idle. */
     private static final int SPARE_TASK_COUNT = 2;
 
@@ -46,6 +49,7 @@ final class TaskScheduler {
     private final List<Pass> verificationPasses;
     private final Deque<OpenTask> openTasks = new ArrayDeque<>();
     private final Semaphore finishedTasks = new Semaphore(0);
+    private long nextFlushCheckNanos = System.nanoTime();
 
     TaskScheduler(
             BuildContext context, ConflictMonitor conflictMonitor, InitialSource initialSource, ResultMerger merger) {
@@ -96,11 +100,19 @@ final class TaskScheduler {
         }
         startTasks(passes, true);
         catchUp.completeRanges(false);
-        long flushedIndex = environment.store().getFlushedIndex();
-        capture.listReaders().forEach(reader -> reader.recordFlushedIndex(flushedIndex));
+        releaseFlushedDeletions();
         waitForFinishedTask();
         recordFinishedTasks();
         merger.mergeResults();
+    }
+
+    private void releaseFlushedDeletions() {
+        long nowNanos = System.nanoTime();
+        if (nowNanos - nextFlushCheckNanos >= 0) {
+            nextFlushCheckNanos = nowNanos + FLUSH_CHECK_INTERVAL_NANOS;
+            long flushedIndex = environment.store().getFlushedIndex();
+            capture.listReaders().forEach(reader -> reader.recordFlushedIndex(flushedIndex));
+        }
     }
 
     private void startTasks(List<Pass> passes, boolean includesRepeated) throws IOException {
@@ -157,11 +169,12 @@ final class TaskScheduler {
     }
 
     private Frontier getStartedFrontier(Pass pass) {
-        return openTasks.stream()
-                .map(OpenTask::task)
-                .filter(task -> task.kind() == pass.getKind() && task.partNumber() == pass.getPartNumber())
-                .map(Task::to)
-                .reduce(pass.getCompletedFrontier(), Frontier::advanceTo);
+        for (OpenTask open : openTasks.reversed()) {
+            if (open.task().kind() == pass.getKind() && open.task().partNumber() == pass.getPartNumber()) {
+                return open.task().to();
+            }
+        }
+        return pass.getCompletedFrontier();
     }
 
     private Optional<ReadView> startOnApplyThread(Pass pass, Task task) {
