@@ -1,5 +1,6 @@
 package io.quorate.store.sst;
 
+import java.util.Objects;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
@@ -27,7 +28,9 @@ public final class Xxh3 {
         if (length < MIN_NATIVE_BYTES || NATIVE_FUNCTION == null) {
             return JAVA_HASHER.hashBytesToLong(array, offset, length);
         }
-        MemorySegment bytes = MemorySegment.ofArray(array).asSlice(offset, length);
+        Objects.checkFromIndexSize(offset, length, array.length);
+        // Rows start at offset 0, and a slice is a second object that the compiler does not remove.
+        MemorySegment bytes = offset == 0 ? MemorySegment.ofArray(array) : MemorySegment.ofArray(array).asSlice(offset);
         try {
             return (long) NATIVE_FUNCTION.invokeExact(bytes, (long) length);
         } catch (Throwable e) {
