@@ -118,7 +118,7 @@ final class TaskExecution {
                 ? new ArrayList<>(List.of(store.openIterator()))
                 : entries.openCursors(range, job.getFileAccess());
         if (!input.runs().isEmpty()) {
-            cursors.add(job.getRunReader().openRuns(input.runs(), range));
+            cursors.add(job.getRunReader().openRuns(input.runs(), range, job.getFileAccess()));
         }
         return new LiveEntryCursor(cursors);
     }

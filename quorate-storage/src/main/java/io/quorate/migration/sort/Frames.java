@@ -1,5 +1,6 @@
 package io.quorate.migration.sort;
 
+import io.quorate.platform.FileAccess;
 import io.quorate.base.ByteReader;
 import io.quorate.base.ByteWriter;
 import java.io.IOException;
@@ -40,29 +41,32 @@ public final class Frames {
      * Reads the frame at {@code position} into {@code frame}, with eight spare bytes after it, and returns its payload.
      */
     public static ByteReader readFrame(FileChannel channel, long position, ByteWriter frame) throws IOException {
-        startFrame(frame);
-        readFully(channel, position, ByteBuffer.wrap(frame.array(), 0, HEADER_BYTES));
-        ByteReader header = new ByteReader(frame.array());
-        int payloadLength = header.readInt();
-        int expectedChecksum = header.readInt();
-        if (payloadLength < 0 || (payloadLength > frame.array().length && payloadLength > channel.size() - position)) {
-            throw new DamagedFrameException("frame of invalid length " + payloadLength, position);
-        }
-        frame.reserve(payloadLength + Long.BYTES);
-        frame.truncate(HEADER_BYTES + payloadLength);
-        readFully(channel, position, ByteBuffer.wrap(frame.array(), HEADER_BYTES, payloadLength));
-        if (computeChecksum(frame.array(), payloadLength) != expectedChecksum) {
-            throw new DamagedFrameException("checksum mismatch", position);
-        }
-        return new ByteReader(frame.array(), HEADER_BYTES, payloadLength);
+        ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
+        FileAccess.CACHED.readFully(channel, position, header);
+        long maxBytes = Math.min(channel.size() - position, Integer.MAX_VALUE - Long.BYTES);
+        return readFrame(
+                channel, FileAccess.CACHED, position, (int) Math.clamp((long) HEADER_BYTES + header.getInt(0), 0, Math.max(0, maxBytes)), frame);
     }
 
-    private static void readFully(FileChannel channel, long framePosition, ByteBuffer buffer) throws IOException {
-        while (buffer.hasRemaining()) {
-            if (channel.read(buffer, framePosition + buffer.position()) < 0) {
-                throw new DamagedFrameException("truncated frame", framePosition);
-            }
+    /** Like {@link #readFrame(FileChannel, long, ByteWriter)} in one read, for a frame of at most {@code maxBytes}. */
+    static ByteReader readFrame(FileChannel channel, FileAccess access, long position, int maxBytes, ByteWriter frame)
+            throws IOException {
+        frame.reset();
+        frame.reserve(maxBytes + Long.BYTES);
+        ByteBuffer target = ByteBuffer.wrap(frame.array(), 0, maxBytes);
+        access.readFully(channel, position, target);
+        if (target.position() < HEADER_BYTES) {
+            throw new DamagedFrameException("truncated frame", position);
         }
+        int payloadLength = target.getInt(0);
+        if (payloadLength < 0 || payloadLength > target.position() - HEADER_BYTES) {
+            throw new DamagedFrameException("truncated frame or invalid length " + payloadLength, position);
+        }
+        if (computeChecksum(frame.array(), payloadLength) != target.getInt(Integer.BYTES)) {
+            throw new DamagedFrameException("checksum mismatch", position);
+        }
+        frame.truncate(HEADER_BYTES + payloadLength);
+        return new ByteReader(frame.array(), HEADER_BYTES, payloadLength);
     }
 
     private static int computeChecksum(byte[] frame, int payloadLength) {

@@ -1,5 +1,6 @@
 package io.quorate.migration.sort;
 
+import io.quorate.platform.FileAccess;
 import io.quorate.base.ByteReader;
 import io.quorate.base.ByteWriter;
 import io.quorate.store.entry.EntryCursor;
@@ -12,6 +13,7 @@ import java.util.Arrays;
 final class RunCursor extends EntryCursor {
     private final SortedRun run;
     private final KeyRange range;
+    private final FileAccess access;
     private final FramePool framePool;
     private final ByteWriter frame;
     private ByteReader payload = new ByteReader(new byte[0]);
@@ -22,7 +24,8 @@ final class RunCursor extends EntryCursor {
     /** Every key in a frame that ends at or before this position is below the end of the range. */
     private long uncheckedEndPosition;
 
-    RunCursor(SortedRun run, KeyRange range, FramePool framePool) {
+    RunCursor(SortedRun run, KeyRange range, FileAccess access, FramePool framePool) {
+        this.access = access;
         this.run = run;
         this.range = range;
         this.framePool = framePool;
@@ -67,7 +70,7 @@ final class RunCursor extends EntryCursor {
             if (nextFramePosition == run.dataBytes()) {
                 return false;
             }
-            payload = run.readFrame(nextFramePosition, frame);
+            payload = run.readFrame(nextFramePosition, access, frame);
             nextFramePosition += frame.length();
         }
         keyLength = KeyPrefix.readPrefixCompressedEntry(payload, entry);

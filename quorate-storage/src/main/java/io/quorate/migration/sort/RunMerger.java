@@ -78,7 +78,7 @@ public final class RunMerger {
                     (number, range) -> job.run(new Partition(
                             section.name() + "-" + number,
                             section.fraction() / section.ranges().size(),
-                            () -> runReader.openRuns(section.runs(), range))));
+                            () -> runReader.openRuns(section.runs(), range, throttle.getFileAccess()))));
             if (section.isIntermediate()) {
                 workers.awaitAll(sectionResults);
             }
@@ -137,7 +137,7 @@ public final class RunMerger {
 
     private List<SortedRun> combineRuns(List<SortedRun> runs, KeyRange range, Path outputPath) throws IOException {
         try (WorkMeter meter = throttle.startTask();
-                EntryCursor entries = runReader.openRuns(runs, range)) {
+                EntryCursor entries = runReader.openRuns(runs, range, throttle.getFileAccess())) {
             if (!entries.advance()) {
                 return List.of();
             }

@@ -1,5 +1,6 @@
 package io.quorate.migration.sort;
 
+import io.quorate.platform.FileAccess;
 import io.quorate.base.ByteReader;
 import io.quorate.base.ByteWriter;
 import java.io.IOException;
@@ -31,14 +32,18 @@ public record SortedRun(Path path, long dataBytes, int maxFrameBytes) {
     }
 
     /** Opens the file for each frame, so that the limit on open files does not bound the fan-in of a merge. */
-    ByteReader readFrame(long position, ByteWriter frame) throws IOException {
-        try (FileChannel channel = FileChannel.open(path)) {
-            return Frames.readFrame(channel, position, frame);
+    ByteReader readFrame(long position, FileAccess access, ByteWriter frame) throws IOException {
+        try (FileChannel channel = access.openChannel(path)) {
+            return Frames.readFrame(channel, access, position, (int) Math.min(maxFrameBytes, dataBytes - position), frame);
         }
     }
 
+    /** Reads through the page cache, because every task of a merge needs the index. */
     Index readIndex() throws IOException {
-        ByteReader reader = readFrame(dataBytes, new ByteWriter());
+        ByteReader reader;
+        try (FileChannel channel = FileChannel.open(path)) {
+            reader = Frames.readFrame(channel, dataBytes, new ByteWriter());
+        }
         reader.checkFormatVersion("sorted run", FORMAT_VERSION);
         return new Index(
                 reader.readSizedBytes(),
