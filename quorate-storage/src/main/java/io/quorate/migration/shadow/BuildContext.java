@@ -45,7 +45,7 @@ record BuildContext(
     FileAccess selectFileAccess() {
         long totalBytes =
                 environment.store().estimateTableBytes() + keyspaces.source().estimateBytes();
-        return totalBytes <= limits().maxCachedBytes()
+        return totalBytes <= limits().maxCachedBytes() && !environment.store().isDiskBound()
                 ? FileAccess.CACHED
                 : FileAccess.selectDirectIfSupported(manifest.getPath());
     }
