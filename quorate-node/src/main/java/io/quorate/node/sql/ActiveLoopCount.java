@@ -17,13 +17,13 @@ final class ActiveLoopCount {
     private static final double SATURATED_UTILIZATION = 0.98;
 
     /** The mean of the active loops over at least {@link #GROWTH_INTERVAL_NANOS}. */
-    private static final double GROWTH_UTILIZATION = 0.85;
+    private static final double GROWTH_UTILIZATION = 0.65;
 
     /**
      * The highest mean utilization that a decrease of the count may predict. The result is nearer 0.7, because a statement
      * costs less on a busier loop.
      */
-    private static final double TARGET_UTILIZATION = 0.8;
+    private static final double TARGET_UTILIZATION = 0.55;
 
     private static final long GROWTH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long SHRINK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
