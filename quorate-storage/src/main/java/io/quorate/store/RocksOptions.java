@@ -112,7 +112,7 @@ final class RocksOptions implements AutoCloseable {
 
     private static ColumnFamilyOptions createKeyspaceOptions(StoreOptions options) {
         long memtableBytes = options.memtableBytes();
-        return new ColumnFamilyOptions()
+        return override(new ColumnFamilyOptions()
                 .setWriteBufferSize(memtableBytes)
                 .setArenaBlockSize(memtableBytes / 256)
                 .setMaxWriteBufferNumber(8)
@@ -125,7 +125,23 @@ final class RocksOptions implements AutoCloseable {
                 .setLevel0SlowdownWritesTrigger(Integer.MAX_VALUE)
                 .setLevel0StopWritesTrigger(Integer.MAX_VALUE)
                 .setSoftPendingCompactionBytesLimit(Long.MAX_VALUE)
-                .setHardPendingCompactionBytesLimit(Long.MAX_VALUE);
+                .setHardPendingCompactionBytesLimit(Long.MAX_VALUE));
+    }
+
+    private static ColumnFamilyOptions override(ColumnFamilyOptions options) {
+        String variant = System.getProperty("variant", "");
+        if (variant.contains("none")) options.setCompressionPerLevel(List.of()).setCompressionType(CompressionType.NO_COMPRESSION);
+        if (variant.contains("lz4all")) options.setCompressionPerLevel(List.of()).setCompressionType(CompressionType.LZ4_COMPRESSION);
+        if (variant.contains("bottom")) options.setCompressionPerLevel(List.of()).setCompressionType(CompressionType.NO_COMPRESSION).setBottommostCompressionType(CompressionType.LZ4_COMPRESSION);
+        if (variant.contains("fast")) options.setCompressionOptions(new org.rocksdb.CompressionOptions().setLevel(-8));
+        if (variant.contains("base2")) options.setMaxBytesForLevelBase(2 * options.maxBytesForLevelBase());
+        if (variant.contains("base4")) options.setMaxBytesForLevelBase(4 * options.maxBytesForLevelBase());
+        if (variant.contains("half")) options.setMaxBytesForLevelBase(options.maxBytesForLevelBase() / 2);
+        if (variant.contains("quarter")) options.setMaxBytesForLevelBase(options.maxBytesForLevelBase() / 4);
+        if (variant.contains("eighth")) options.setMaxBytesForLevelBase(options.maxBytesForLevelBase() / 8);
+        if (variant.contains("mult6")) options.setMaxBytesForLevelMultiplier(6);
+        if (variant.contains("trigger6")) options.setLevel0FileNumCompactionTrigger(6);
+        return options;
     }
 
     /** Indexes and filters take about 0.5% of the size of the files, and stay in the cache longer than data blocks. */
