@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class IoScheduler implements IoBudget {
     /** The floor, in written bytes. It suffices for about 60,000 rows/s of a cold build. */
-    public static final long MIN_BYTES_PER_SECOND = 32L << 20;
+    public static final long MIN_BYTES_PER_SECOND = 4L << 30;
 
     private static final long INITIAL_BYTES_PER_SECOND = 128L << 20;
     private static final long MAX_BYTES_PER_SECOND = 4L << 30;
