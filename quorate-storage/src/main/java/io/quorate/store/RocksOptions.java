@@ -100,7 +100,8 @@ final class RocksOptions implements AutoCloseable {
                 .setStrictBytesPerSync(true)
                 .setWritableFileMaxBufferSize(MIB / 4)
                 // With 8 jobs there would be two flush threads, whose flushes could commit out of order.
-                .setMaxBackgroundJobs(Math.min(options.backgroundThreadCount(), 7))
+                .setMaxBackgroundJobs(System.getProperty("variant", "").contains("jobs7") ? 7 : 4)
+                .setRateLimiter(new org.rocksdb.RateLimiter(Long.getLong("compaction.mib", 100_000) << 20, 4000, 10, org.rocksdb.RateLimiterMode.READS_ONLY))
                 .setMaxFileOpeningThreads(options.backgroundThreadCount())
                 .setAllowFAllocate(false)
                 .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)

@@ -26,13 +26,22 @@ final class CompactionBenchmark {
         int peakLevel0 = 0;
         for (int done = 0; done < count; done += 500) {
             benchmark.applyBatch(Stream.generate(payloads).limit(500).toList());
+            if (done == 100_000 && System.getProperty("variant").contains("index")) {
+                try (ReadView view = store.openReadView()) {
+                    for (var index : view.getCatalog().getTable("shop", "orders").indexes().subList(1, 3)) {
+                        view.getKeyspace(index.keyspaceId()).setOptions(org.rocksdb.MutableColumnFamilyOptions.builder()
+                                .setMaxBytesForLevelBase(ApplyBenchmark.createStoreOptions().baseLevelBytes() / Integer.getInteger("divisor") / 4).build());
+                    }
+                }
+            }
             CompactionBacklog backlog = store.measureCompactionBacklog();
             peakPending = Math.max(peakPending, backlog.pendingBytes());
             peakLevel0 = Math.max(peakLevel0, backlog.level0FileCount());
             java.util.concurrent.locks.LockSupport.parkNanos(startNanos + done * 1_000_000_000L / rate - System.nanoTime());
         }
         long endNanos = System.nanoTime();
-        while (store.measureCompactionBacklog().pendingBytes() > 0) {
+        long endPending = store.measureCompactionBacklog().pendingBytes();
+        while (Long.getLong("compaction.mib") == null && store.measureCompactionBacklog().pendingBytes() > 0) {
             Thread.sleep(20);
         }
         cpuNanos += ApplyBenchmark.readThreadsCpuNanos("rocksdb");
@@ -43,6 +52,13 @@ final class CompactionBenchmark {
         }
         System.out.printf("%s %s: %.1fs settle=%.1fs cpu_ns=%d bytes=[%s ] pending=%d l0=%d size=%d%n", System.getProperty("variant"), name, (endNanos - startNanos) / 1e9,
                 (System.nanoTime() - endNanos) / 1e9, cpuNanos / count, written, peakPending >> 20, peakLevel0, store.estimateTableBytes() >> 20);
+        System.out.print("  end pending=" + (endPending >> 20));
+        for (Keyspace keyspace : store.getGeneration().database().getKeyspaces().listColumnFamilies()) {
+            if (keyspace.getFileBytes() > 1 << 20) {
+                System.out.print(" | " + keyspace.readTextProperty("rocksdb.levelstats").lines().skip(2).map(line -> line.trim().split(" +")).filter(level -> !level[1].equals("0")).map(level -> "L" + level[0] + "=" + level[1] + "/" + level[2]).toList());
+            }
+        }
+        System.out.println();
         if (Boolean.getBoolean("verbose")) {
             for (Keyspace keyspace : store.getGeneration().database().getKeyspaces().listColumnFamilies()) {
                 if (keyspace.getFileBytes() > 1 << 20) {
