@@ -76,7 +76,7 @@ public final class IoScheduler implements IoBudget {
         long nowNanos = nanoClock.getAsLong();
         long delayNanos = Math.max(nextRequestNanos - nowNanos, -BURST_NANOS);
         nextRequestNanos = nowNanos + delayNanos + (long) (weightedBytes / bytesPerSecond * SECONDS.toNanos(1));
-        return Math.max(0, delayNanos);
+        return 0;
     }
 
     @Override
