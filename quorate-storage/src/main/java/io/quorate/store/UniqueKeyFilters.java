@@ -75,6 +75,10 @@ final class UniqueKeyFilters implements AutoCloseable {
         }
     }
 
+    boolean hasRunningTask() {
+        return runningTasks.getRegisteredParties() > 1;
+    }
+
     boolean isClosed() {
         return isClosed;
     }

@@ -6,6 +6,7 @@ import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.TableDefinition;
 import io.quorate.schema.codec.KeyCodec;
 import io.quorate.store.payload.WriteEntryBuilder;
+import io.quorate.testing.Polling;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -36,6 +37,7 @@ class UniqueKeyFilterTest {
     void hasTheFilterOfALargeIndexBeforeTheFirstQuery() {
         while (!hasCompleteFilter()) {
             insertRows(rowCount < UniqueKeyFilter.MIN_STANDBY_KEY_COUNT ? 10_000 : 100);
+            waitForBuildStep();
         }
 
         assertThat(rowCount).isGreaterThan(UniqueKeyFilter.MIN_STANDBY_KEY_COUNT / 2);
@@ -99,7 +101,13 @@ class UniqueKeyFilterTest {
     private void insertUntilFiltered() {
         while (countFalsePositives() > SAMPLE_KEY_COUNT / 10) {
             insertRows(10);
+            waitForBuildStep();
         }
+    }
+
+    /** Otherwise the inserts could fill the filter, or reach {@link #MAX_ROW_COUNT}, before a slow scan ends. */
+    private void waitForBuildStep() {
+        Polling.waitUntil("the filter's task has ended", () -> !fixture.getStore().getKeyFilters().hasRunningTask());
     }
 
     private void insertRows(int count) {
