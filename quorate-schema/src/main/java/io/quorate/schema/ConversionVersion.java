@@ -15,9 +15,12 @@ public enum ConversionVersion {
      * signed, and white space in a date, time or integer does not follow MySQL's rules.
      */
     V2,
-    V3;
+    /** Generates six digits of a FLOAT in a string column. */
+    V3,
+    /** Differs from {@link #V3} only as the version of a stored expression, so no migration plan names it. */
+    V4;
 
-    public static final ConversionVersion LATEST = V3;
+    public static final ConversionVersion LATEST = V4;
 
     private static final ScopedValue<ConversionVersion> CURRENT = ScopedValue.newInstance();
 

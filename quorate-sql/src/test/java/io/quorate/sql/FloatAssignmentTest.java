@@ -2,7 +2,6 @@ package io.quorate.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.quorate.testing.ExpectedFailure;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -46,12 +45,29 @@ class FloatAssignmentTest extends EngineTestBase {
         assertThat(first.execute("UPDATE numbers SET short = f")).contains("1235");
     }
 
-    @Test
-    void generatesDigitsOfDouble() {
+    /** The expected values are those of MySQL 8.4. */
+    @ParameterizedTest
+    @CsvSource({
+        "VARCHAR(50), f, 0.10000000149011612",
+        "TEXT, f, 0.1",
+        "TEXT, COALESCE(f), 0.10000000149011612",
+        "VARCHAR(5), CONCAT(f), 0.1"
+    })
+    void generatesByTheSameRules(String type, String source, String expected) {
+        engine.raiseGroupVersion();
         first.executeAll(
-                "CREATE TABLE texts (f FLOAT, v VARCHAR(50) AS (f) STORED)", "INSERT INTO texts (f) VALUES (0.1)");
-        String stored = first.execute("SELECT v FROM texts");
-        ExpectedFailure.assertStillFails(
-                "bug-float-stored-as-text", () -> assertThat(stored).isEqualTo("0.10000000149011612"));
+                "CREATE TABLE texts (f FLOAT, v %s AS (%s) STORED)".formatted(type, source),
+                "INSERT INTO texts (f) VALUES (0.1)");
+
+        assertThat(first.execute("SELECT v FROM texts")).isEqualTo(expected);
+    }
+
+    @Test
+    void keepsTheDigitsOfAnEarlierDefinition() {
+        first.executeAll("CREATE TABLE texts (f FLOAT, v VARCHAR(50) AS (f) STORED)");
+        engine.raiseGroupVersion();
+        first.executeAll("INSERT INTO texts (f) VALUES (0.1)");
+
+        assertThat(first.execute("SELECT v FROM texts")).isEqualTo("0.1");
     }
 }

@@ -53,6 +53,9 @@ public enum GroupVersion {
 
     /** Returns the version of a generated column or CHECK constraint that is defined at this group version. */
     public ConversionVersion getExpressionVersion() {
+        if (isAtLeast(V4)) {
+            return ConversionVersion.V4;
+        }
         return isAtLeast(V3) ? ConversionVersion.V3 : ConversionVersion.V2;
     }
 

@@ -36,7 +36,7 @@ public final class AssignmentConversion {
         return copiesColumn(output) ? convertSource(source, target) : source;
     }
 
-    /** Like {@link #convertSource}, with the rules that stored expressions lack because their results must not change. */
+    /** Like {@link #convertSource}, with the rules that stored expressions before version 4 lack because their results must not change. */
     public static Expression convertStatementSource(Expression source, ColumnType target) {
         refuseFloatQueryAsString(source, target);
         return convertSource(widenFloatForString(source, source.isTableColumn(), target), target);

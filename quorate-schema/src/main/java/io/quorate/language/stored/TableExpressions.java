@@ -78,7 +78,10 @@ public final class TableExpressions {
         StoredExpression expression = column.findExpression().orElseThrow();
         BitSet operandPositions = new BitSet();
         expression.columnIds().forEach(id -> operandPositions.set(table.findColumnPositionById(id)));
-        Expression value = AssignmentConversion.convertSource(bindExpression(expression, table), column.type());
+        Expression source = bindExpression(expression, table);
+        Expression value = expression.version().isAtLeast(ConversionVersion.V4)
+                ? AssignmentConversion.convertStatementSource(source, column.type())
+                : AssignmentConversion.convertSource(source, column.type());
         TypeKind kind = column.type().kind();
         boolean parsesDate = kind.isTemporal() && kind != TypeKind.TIME && Types.isStringLike(value.type());
         return new GeneratedColumn(
