@@ -66,3 +66,9 @@ each restart. Only applied writes now start a build, so one large transaction no
 
 In one run at that size (`20ab180b`), the new primary made **19,500 disk reads a second.** Its SQL threads still took 2.3 cores, so **no gain in CPU time is shown.** The machines were other and noisier ones,
 and that node had already needed a fifth more than most as a replica. The backlog lasted 9 s instead of 11.
+
+## A test that raced with the scan
+
+`UniqueKeyFilterTest.hasTheFilterOfALargeIndexBeforeTheFirstQuery` failed once on another machine, with an assertion whose text was not kept. It inserted ascending keys at full speed while the scan, which sleeps for three times its work, followed them.
+With a ratio of 5 instead of 3 it failed here every time, at its row limit; a scan that ends just before that limit would leave an overloaded filter instead. The product replaces such a filter, and no group inserts that fast.
+The test now waits for each background step, with the same assertions, and passes with a ratio of 60.

@@ -107,7 +107,9 @@ class UniqueKeyFilterTest {
 
     /** Otherwise the inserts could fill the filter, or reach {@link #MAX_ROW_COUNT}, before a slow scan ends. */
     private void waitForBuildStep() {
-        Polling.waitUntil("the filter's task has ended", () -> !fixture.getStore().getKeyFilters().hasRunningTask());
+        Polling.waitUntil(
+                "the filter's task has ended",
+                () -> !fixture.getStore().getKeyFilters().hasRunningTask());
     }
 
     private void insertRows(int count) {
