@@ -88,7 +88,10 @@ public final class FieldReader {
 
     /** Reads a one-byte index into {@code values}. */
     public <T> T readCode(List<T> values) {
-        int code = Byte.toUnsignedInt(input.get());
+        return decodeCode(Byte.toUnsignedInt(input.get()), values);
+    }
+
+    public <T> T decodeCode(int code, List<T> values) {
         if (code >= values.size()) {
             throw createError("code=" + code + " is not an index of " + values);
         }

@@ -12,6 +12,14 @@ import org.jspecify.annotations.Nullable;
  */
 public record BuildReport(
         long buildId, ShadowProgress progress, @Nullable Duration remainingTime) {
+    /** Returns the unfinished part of the build, from 0 to 1. It is 0 only for a ready one. */
+    public double getRemainingFraction() {
+        if (isReady()) {
+            return 0;
+        }
+        return isFailed() ? 1 : Math.max(Double.MIN_NORMAL, 1 - progress.fraction());
+    }
+
     public boolean isReady() {
         return progress.phase() == ShadowProgress.Phase.READY;
     }

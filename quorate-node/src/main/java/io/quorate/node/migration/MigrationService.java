@@ -6,6 +6,7 @@ import io.quorate.cluster.admin.NodeStatus;
 import io.quorate.cluster.http.HttpRoutes;
 import io.quorate.commit.CommitService;
 import io.quorate.importer.ImportHost;
+import io.quorate.migration.BuildReport;
 import io.quorate.migration.DiskSpace;
 import io.quorate.migration.LocalBuilds;
 import io.quorate.migration.Migration;
@@ -19,6 +20,7 @@ import io.quorate.node.replica.Replica;
 import io.quorate.sql.api.DdlService;
 import io.quorate.sql.session.SqlEngine;
 import io.quorate.store.ApplyExecutor;
+import io.quorate.store.GroupVersion;
 import io.quorate.store.Store;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -80,6 +82,7 @@ public final class MigrationService implements AutoCloseable {
     private final DryRunner dryRunner;
     private final DdlService ddlService;
     private final MigrationAlerts alerts;
+    private double publishedFraction;
 
     /** Loads the migrations of the store and resumes their builds. Apply must not have started. */
     public MigrationService(GroupAccess group, LocalResources local, Supplier<SqlEngine> engine) {
@@ -193,13 +196,26 @@ public final class MigrationService implements AutoCloseable {
             handleChange(changed);
         }
         waiters.failEndedEpochs(group.commitService()::getWritableEpoch);
-        phaseLog.logEndedPhases(builds.listReports());
+        List<BuildReport> buildReports = builds.listReports();
+        phaseLog.logEndedPhases(buildReports);
+        publishRemainingFraction(buildReports);
         diskScheduler.requestStep();
         leftOutRecovery.recordSnapshotState(group.replica().isSnapshotPending(), System.nanoTime());
         builds.findBlockedCutOver().ifPresent(this::requestSnapshotIfFaster);
         return migrations.listUnfinished().isEmpty() && !local.store().hasStagedWrites() && !dryRunner.isScanning()
                 ? ReportExchange.IDLE_INTERVAL
                 : ReportExchange.ACTIVE_INTERVAL;
+    }
+
+    private void publishRemainingFraction(List<BuildReport> buildReports) {
+        double fraction = buildReports.stream()
+                .mapToDouble(BuildReport::getRemainingFraction)
+                .max()
+                .orElse(0);
+        if (fraction != publishedFraction && local.store().getGroupVersion().isAtLeast(GroupVersion.V4)) {
+            publishedFraction = fraction;
+            group.replica().setRemainingBuildFraction(fraction);
+        }
     }
 
     private void requestSnapshotIfFaster(LocalBuilds.BlockedCutOver blocked) {

@@ -65,6 +65,9 @@ public interface Replica {
     /** Calls {@link io.quorate.replication.protocol.ReplicationProtocol#setGroupSelection}, and returns the status after it. */
     CompletableFuture<ReplicationStatus> setGroupSelection(GroupSelection selection);
 
+    /** See {@link io.quorate.replication.protocol.ReplicationProtocol#setRemainingBuildFraction}. */
+    void setRemainingBuildFraction(double fraction);
+
     /** Installs a peer's tables unless apply reaches {@code minimumIndex} first. */
     void requestSnapshot(long minimumIndex);
 

@@ -160,6 +160,11 @@ final class ReplicaHandle implements Replica, FaultInjection {
     }
 
     @Override
+    public void setRemainingBuildFraction(double fraction) {
+        executor.execute(() -> protocol.setRemainingBuildFraction(fraction));
+    }
+
+    @Override
     public void requestSnapshot(long minimumIndex) {
         requestSnapshot(minimumIndex, List.of());
     }

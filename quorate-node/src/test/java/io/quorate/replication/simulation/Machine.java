@@ -33,6 +33,9 @@ final class Machine {
     boolean applyQueueOverflowing;
     boolean warmingUp;
 
+    /** The duration of each build on this machine, or 0 for a random one. */
+    long buildMillis;
+
     /** Null while the node is down. */
     NodeProcess process;
 

@@ -29,22 +29,26 @@ final class MigrationOperator {
         return new MigrationPlan(layout.version(), SOURCE, StoreFixture.ITEMS, 0);
     }
 
+    static void submitMigration(NodeProcess primary, String id, boolean waitsOnConflict, Controls controls) {
+        MigrationSpec spec = new MigrationSpec(
+                id,
+                SOURCE.id(),
+                SOURCE.database(),
+                SOURCE.name(),
+                "ALTER TABLE items FORCE",
+                SOURCE.database(),
+                ZoneOffset.UTC,
+                null,
+                waitsOnConflict);
+        MigrationPlan plan = createPlan(primary.store.getTables().layout());
+        primary.clients.submitWrite(new MigrationEntry.Submit(spec, controls, Instant.EPOCH, plan).encode());
+    }
+
     void sendRandomRequest(NodeProcess primary) {
         TableLayout layout = primary.store.getTables().layout();
         if (layout.migrations().isEmpty() || scheduler.drawChance(layout.findQueueHead() == null ? 0.6 : 0.1)) {
-            MigrationSpec spec = new MigrationSpec(
-                    "m" + scheduler.random.nextInt(MAX_MIGRATION_COUNT),
-                    SOURCE.id(),
-                    SOURCE.database(),
-                    SOURCE.name(),
-                    "ALTER TABLE items FORCE",
-                    SOURCE.database(),
-                    ZoneOffset.UTC,
-                    null,
-                    scheduler.drawChance(0.5));
-            Controls controls = new Controls(false, 0, scheduler.drawChance(0.2));
-            primary.clients.submitWrite(
-                    new MigrationEntry.Submit(spec, controls, Instant.EPOCH, createPlan(layout)).encode());
+            String id = "m" + scheduler.random.nextInt(MAX_MIGRATION_COUNT);
+            submitMigration(primary, id, scheduler.drawChance(0.5), new Controls(false, 0, scheduler.drawChance(0.2)));
             return;
         }
         Migration migration = scheduler.drawElement(layout.migrations());

@@ -116,6 +116,7 @@ final class NodeProcess implements ReplicationListener, SimulatedPipeline.Host {
             return;
         }
         migrationDriver.poll();
+        protocol.setRemainingBuildFraction(migrationDriver.getRemainingFraction());
         Readiness codeReadiness = machine.warmingUp ? Readiness.WARMING_UP : Readiness.READY;
         Readiness queueReadiness = machine.applyQueueOverflowing ? Readiness.DEPRIORITIZED : codeReadiness;
         Readiness applyReadiness = store.isBlocked() ? Readiness.DELAYED : queueReadiness;

@@ -61,6 +61,12 @@ final class SimulatedMigrationDriver {
         return heldCutOver != null;
     }
 
+    double getRemainingFraction() {
+        return process.store.getTables().layout().getBuildId() == 0
+                ? 0
+                : machine.build.createReport(false).getRemainingFraction();
+    }
+
     void onRoleChanged() {
         heldCutOver = null;
     }

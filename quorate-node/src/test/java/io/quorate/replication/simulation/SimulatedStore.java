@@ -50,7 +50,7 @@ final class SimulatedStore implements MigrationEnvironment, SimulatedPipeline.Ap
         if (buildId != machine.build.buildId()) {
             machine.build = new SimulatedBuild(
                     buildId,
-                    group.scheduler.drawLogUniform(5000),
+                    machine.buildMillis == 0 ? group.scheduler.drawLogUniform(5000) : machine.buildMillis,
                     group.scheduler.drawChance(group.buildFailureProbability));
         }
     }

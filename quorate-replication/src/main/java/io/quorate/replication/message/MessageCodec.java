@@ -9,6 +9,7 @@ import io.quorate.replication.MalformedDataException;
 import io.quorate.replication.Membership;
 import io.quorate.replication.NodeId;
 import io.quorate.replication.Readiness;
+import io.quorate.replication.TrustState;
 import io.quorate.replication.message.Message.Append;
 import io.quorate.replication.message.Message.AppendReply;
 import io.quorate.replication.message.Message.CreateGroup;
@@ -36,6 +37,9 @@ public final class MessageCodec {
     private static final int FORMAT_VERSION = 1;
     private static final List<Readiness> READINESS_CODES = List.of(
             Readiness.READY, Readiness.DEPRIORITIZED, Readiness.DELAYED, Readiness.UNABLE, Readiness.WARMING_UP);
+
+    /** The readiness shares its byte with the remaining build steps, which are 0 below group version 4. */
+    private static final int READINESS_BIT_COUNT = 3;
 
     private static final byte APPEND = 1;
     private static final byte APPEND_REPLY = 2;
@@ -207,7 +211,8 @@ public final class MessageCodec {
         writer.writeTrust(report.trust())
                 .writeLong(report.incarnation())
                 .writeLong(report.nonce())
-                .writeByte(READINESS_CODES.indexOf(report.readiness()))
+                .writeByte(READINESS_CODES.indexOf(report.readiness())
+                        | (report.remainingBuildSteps() << READINESS_BIT_COUNT))
                 .writePosition(report.basePosition())
                 .writePosition(report.lastPosition())
                 .writeLong(report.commitIndex())
@@ -215,14 +220,19 @@ public final class MessageCodec {
     }
 
     private static NodeReport readReport(FieldReader reader) {
+        TrustState trust = reader.readTrust();
+        long incarnation = reader.readCounter();
+        long nonce = reader.readLong();
+        int readinessAndSteps = Byte.toUnsignedInt(reader.readByte());
         return new NodeReport(
-                reader.readTrust(),
-                reader.readCounter(),
-                reader.readLong(),
-                reader.readCode(READINESS_CODES),
+                trust,
+                incarnation,
+                nonce,
+                reader.decodeCode(readinessAndSteps & ((1 << READINESS_BIT_COUNT) - 1), READINESS_CODES),
                 reader.readPosition(),
                 reader.readPosition(),
                 reader.readCounter(),
-                reader.readCounter());
+                reader.readCounter(),
+                readinessAndSteps >>> READINESS_BIT_COUNT);
     }
 }

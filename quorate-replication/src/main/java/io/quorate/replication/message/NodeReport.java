@@ -10,6 +10,7 @@ import io.quorate.replication.TrustState;
  *
  * @param nonce random; replaced at each start and whenever the node learns that it is stale
  * @param lastPosition the last received entry, durable or not
+ * @param remainingBuildSteps the unfinished part of the node's migration builds, from 0 to {@link #MAX_BUILD_STEPS}
  */
 public record NodeReport(
         TrustState trust,
@@ -19,7 +20,9 @@ public record NodeReport(
         LogPosition basePosition,
         LogPosition lastPosition,
         long commitIndex,
-        long appliedIndex) {
+        long appliedIndex,
+        int remainingBuildSteps) {
+    public static final int MAX_BUILD_STEPS = 31;
 
     /** Returns whether entries are missing between the node's tables and its log. */
     public boolean isAwaitingSnapshot() {

@@ -38,6 +38,11 @@ final class NodeContext {
     long appliedIndex;
     long appliedPartCount;
     Readiness hostReadiness = Readiness.READY;
+    int hostBuildSteps;
+
+    /** Follows {@link #hostBuildSteps} except while the node probes, so that all probers compare the same values. */
+    int reportedBuildSteps;
+
     boolean longPauseExpected;
     Set<NodeId> fullPeers = Set.of();
 
@@ -113,7 +118,8 @@ final class NodeContext {
                 state.base().position(),
                 log.getOutline().getLastPosition(),
                 log.getCommitIndex(),
-                hasLostTables ? state.flushedIndex() : appliedIndex);
+                hasLostTables ? state.flushedIndex() : appliedIndex,
+                reportedBuildSteps);
     }
 
     /**

@@ -41,7 +41,10 @@ record Nomination(NodeId nominee, long highestEpoch) {
                 .orElse(-1);
     }
 
-    /** Returns the node with the most received log among those that can serve soonest. */
+    /**
+     * Returns the node with the most received log among those that can serve soonest. Of equal ones it is that with the
+     * most advanced build, because a primary builds slowest and the cut-over needs it (journal/build-order.md).
+     */
     static Optional<NodeId> chooseNominee(ReportSet set, ReplicationSettings settings) {
         NodeReport mostReceived = set.findMostReceived().getValue();
         ToLongFunction<NodeReport> backlog =
@@ -58,7 +61,8 @@ record Nomination(NodeId nominee, long highestEpoch) {
                         report -> Long.highestOneBit(backlog.applyAsLong(report) / deepBacklog.applyAsLong(report)))
                 .thenComparing(NodeReport::readiness)
                 .thenComparing(NodeReport::lastPosition, Comparator.reverseOrder())
-                .thenComparingLong(report -> backlog.applyAsLong(report) / backlogUnit);
+                .thenComparingLong(report -> backlog.applyAsLong(report) / backlogUnit)
+                .thenComparingInt(NodeReport::remainingBuildSteps);
         return set.reports().entrySet().stream()
                 .filter(entry -> isEligible(entry.getValue()))
                 .filter(entry -> entry.getValue().lastPosition().index()

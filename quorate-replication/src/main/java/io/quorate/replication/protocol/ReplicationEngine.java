@@ -92,6 +92,7 @@ public final class ReplicationEngine implements ReplicationProtocol {
             polledRole = role;
             transitionTo(role.poll());
         }
+        updateBuildSteps();
         node.log.requestSync(node.nowMillis);
         publishMembership();
         publishExclusion();
@@ -222,6 +223,12 @@ public final class ReplicationEngine implements ReplicationProtocol {
         }
     }
 
+    private void updateBuildSteps() {
+        if (!(role instanceof ReplicaRole replica && replica.hasLostPrimary())) {
+            node.reportedBuildSteps = node.hostBuildSteps;
+        }
+    }
+
     private RoleState publishRoleState() {
         RoleState state = role.getState();
         if (!state.equals(publishedState)) {
@@ -283,6 +290,11 @@ public final class ReplicationEngine implements ReplicationProtocol {
     @Override
     public void setReadiness(Readiness readiness) {
         node.hostReadiness = readiness;
+    }
+
+    @Override
+    public void setRemainingBuildFraction(double fraction) {
+        node.hostBuildSteps = (int) Math.ceil(Math.clamp(fraction, 0, 1) * NodeReport.MAX_BUILD_STEPS);
     }
 
     @Override

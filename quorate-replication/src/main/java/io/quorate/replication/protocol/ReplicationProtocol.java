@@ -59,6 +59,9 @@ public interface ReplicationProtocol {
 
     void setReadiness(Readiness readiness);
 
+    /** Sets the unfinished part of this node's migration builds, from 0 to 1. It must be 0 below group version 4. */
+    void setRemainingBuildFraction(double fraction);
+
     /** While {@code expected}, a primary asks the replicas to tolerate its silence for longer. */
     void setLongPauseExpected(boolean expected);
 

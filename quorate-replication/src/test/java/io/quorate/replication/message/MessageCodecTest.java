@@ -46,8 +46,16 @@ class MessageCodecTest {
         LogPosition position = new LogPosition(3, 40);
         Membership membership = new Membership(List.of(
                 new Member(new NodeId("n1"), "zone é", true, 7, -8), new Member(new NodeId("n2"), "", false, 0, 9)));
-        NodeReport report =
-                new NodeReport(TrustState.UNVERIFIED, 1, -2, Readiness.DELAYED, new LogPosition(2, 4), position, 5, 6);
+        NodeReport report = new NodeReport(
+                TrustState.UNVERIFIED,
+                1,
+                -2,
+                Readiness.DELAYED,
+                new LogPosition(2, 4),
+                position,
+                5,
+                6,
+                NodeReport.MAX_BUILD_STEPS);
         List<LogEntry> entries = List.of(
                 new LogEntry(3, 41, EntryKind.DATA, new byte[] {1, 2}),
                 new LogEntry(5, 42, EntryKind.EPOCH_START, new byte[0]),
@@ -111,6 +119,21 @@ class MessageCodecTest {
         }
 
         assertThat(decodedCount).isStrictlyBetween(0, FUZZ_INPUT_COUNT);
+    }
+
+    @Test
+    void encodesAReportWithoutBuildStepsAsTheEarlierReleaseDoes() {
+        LogPosition position = new LogPosition(0, 0);
+        byte[] bytes = encode(new Envelope(
+                1,
+                1,
+                new ProbeReply(
+                        1,
+                        true,
+                        new NodeReport(TrustState.VERIFIED, 0, 0, Readiness.WARMING_UP, position, position, 0, 0, 0))));
+
+        // Two positions and two indexes follow the readiness.
+        assertThat(bytes[bytes.length - 6 * Long.BYTES - 1]).isEqualTo((byte) 4);
     }
 
     @Test

@@ -36,7 +36,8 @@ class ReplicaRunTest {
                 new LogPosition(0, 0),
                 new LogPosition(1, lastIndex),
                 lastIndex,
-                lastIndex);
+                lastIndex,
+                0);
         return new AppendReply(round, lastIndex, null, false, report);
     }
 }
