@@ -35,6 +35,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Node {{ $labels.node }} applies writes {{ $value | humanizeDuration }} late.
+      - alert: QuorateNodeSlow
+        expr: quorate_node_slow > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: Node {{ $labels.node }} is far slower than its peers in {{ $labels.resource }}.
+          command: quorate status {{ $labels.group }} --problems
       - alert: QuorateFrequentPromotions
         expr: max by (group) (delta(quorate_epoch[15m])) > 5
         labels: {severity: warning}

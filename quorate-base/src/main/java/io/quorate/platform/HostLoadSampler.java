@@ -47,14 +47,14 @@ public final class HostLoadSampler {
         return matcher.find() ? Double.parseDouble(matcher.group(1)) / 100 : 0;
     }
 
-    private static double readProcessorQuota() {
+    static double readProcessorQuota() {
         Matcher matcher = QUOTA_AND_PERIOD.matcher(readOptionalFile("/sys/fs/cgroup/cpu.max"));
         return matcher.find()
                 ? Double.parseDouble(matcher.group(1)) / Double.parseDouble(matcher.group(2))
                 : Double.MAX_VALUE;
     }
 
-    private static String readOptionalFile(String path) {
+    static String readOptionalFile(String path) {
         try {
             return Files.readString(Path.of(path));
         } catch (IOException e) {

@@ -37,6 +37,8 @@ import io.quorate.node.disk.TableDiskProbe;
 import io.quorate.node.disk.WriteSizeEstimator;
 import io.quorate.node.eligibility.ConditionTracker;
 import io.quorate.node.event.EventReplicator;
+import io.quorate.node.health.HealthMetrics;
+import io.quorate.node.health.HealthMonitor;
 import io.quorate.node.identity.IdentityMonitor;
 import io.quorate.node.memory.MemoryGovernor;
 import io.quorate.node.metrics.TrafficMonitor;
@@ -64,6 +66,7 @@ import io.quorate.platform.IdleProcess;
 import io.quorate.platform.IoScheduler;
 import io.quorate.platform.ReadDepthLimit;
 import io.quorate.replication.MalformedDataException;
+import io.quorate.replication.NodeId;
 import io.quorate.replication.OperationResult;
 import io.quorate.sql.api.DdlService;
 import io.quorate.sql.session.SqlEngine;
@@ -122,6 +125,7 @@ public final class Node implements AutoCloseable {
     private final ReplicationDriver driver;
     private final @Nullable MemoryGovernor memoryGovernor;
     private final BinlogService binaryLog;
+    private final HealthMonitor health;
     private volatile @Nullable WarmUpTask warmUp;
     private volatile Deadline cacheWarmUp = Deadline.after(Duration.ZERO);
 
@@ -152,7 +156,7 @@ public final class Node implements AutoCloseable {
                 options.logRetention());
         BlockDevices.findQueueCapacity(directory.getTablesDirectory())
                 .ifPresent(ReadDepthLimit.PROCESS::setQueueCapacity);
-        diskProbe = new TableDiskProbe(store);
+        diskProbe = new TableDiskProbe(store, options.memoryProfile());
         events = resources.register(new EventHistory(directory.getEventFile()));
         // Opened last, because its libraries are still being loaded in the background.
         tls = resources.register(TlsContexts.open(options.credentials(), config));
@@ -189,9 +193,11 @@ public final class Node implements AutoCloseable {
                         diskProbe::isStalled,
                         this::isWarmingUp,
                         () -> createdChecks.join().findAdmissionObstacle(),
+                        this::findSlowCause,
                         ioScheduler::recordSyncLatency,
                         traffic::recordWrite,
                         this::haltOnFailure));
+        health = new HealthMonitor(new HealthMonitor.Dependencies(driver, store, conditions, drainMarker, diskProbe));
         binaryLog = new BinlogService(
                 new BinlogSource(
                         store,
@@ -277,6 +283,8 @@ public final class Node implements AutoCloseable {
         startReplication(engine);
         resources.register(eventReplicator.start());
         resources.register(disk).start();
+        HealthMetrics.registerGauges(registry, options.config(), health);
+        resources.register(health).start(network.getEventLoop(), options.memoryProfile(), engine);
         resources.register(DiskScheduling.startTask(ioScheduler, options.memoryProfile(), registry));
         resources.register(checks).startTasks(migrations::isBuildRunning);
         resources.register(PeriodicTask.start(
@@ -298,6 +306,10 @@ public final class Node implements AutoCloseable {
             replica.addStateListener(
                     () -> pacer.recordEpoch(replica.getRoleState().epoch(), System.nanoTime()));
         }
+    }
+
+    private @Nullable String findSlowCause(NodeId nodeId) {
+        return health.findSlowCause(nodeId);
     }
 
     private boolean isWarmingUp() {
@@ -409,6 +421,7 @@ public final class Node implements AutoCloseable {
                                 storage.listAlerts(),
                                 checks.listAlerts(),
                                 disk.listAlerts(),
+                                health.listAlerts(),
                                 migrations.listAlerts(),
                                 imports.listAlerts())
                         .flatMap(List::stream)

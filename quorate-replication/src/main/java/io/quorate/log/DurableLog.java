@@ -145,6 +145,11 @@ public final class DurableLog implements LogStorage, RetainedLog, AutoCloseable 
         return appendedBytes - syncedBytes >= MAX_UNSYNCED_BYTES;
     }
 
+    /** Returns the age of the running write with its fsync, or 0 if there is none or it waits for space. Thread-safe. */
+    public long measureSyncAgeNanos() {
+        return isDiskFull() ? 0 : writer.measureSyncAgeNanos();
+    }
+
     /** Returns whether the log waits for free disk space. Thread-safe. */
     public boolean isDiskFull() {
         return files.getSpaceWaiter().isWaiting();

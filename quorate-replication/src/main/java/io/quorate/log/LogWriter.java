@@ -26,6 +26,8 @@ final class LogWriter implements AutoCloseable {
 
     private final Thread thread;
     private volatile boolean closed;
+    private volatile long syncStartNanos;
+    private volatile boolean isSyncing;
 
     /** Passes the nanoseconds that each write with its fsync took to {@code latencyRecorder}. */
     LogWriter(LogFiles files, Consumer<Exception> failureHandler, LongConsumer latencyRecorder) {
@@ -39,6 +41,11 @@ final class LogWriter implements AutoCloseable {
     void submitRequest(Request request) {
         requests.add(request);
         LockSupport.unpark(thread);
+    }
+
+    /** Returns the age of the running write with its fsync, or 0. Thread-safe. */
+    long measureSyncAgeNanos() {
+        return isSyncing ? Math.max(0, System.nanoTime() - syncStartNanos) : 0;
     }
 
     private void runLoop() {
@@ -60,6 +67,8 @@ final class LogWriter implements AutoCloseable {
 
     private void executeRequests(int requestCount) throws IOException {
         long startNanos = System.nanoTime();
+        syncStartNanos = startNanos;
+        isSyncing = true;
         for (int remaining = requestCount; remaining > 0; remaining--) {
             Request request = requests.remove();
             for (Change change : request.changes()) {
@@ -67,6 +76,7 @@ final class LogWriter implements AutoCloseable {
             }
             if (remaining == 1) {
                 files.syncChanges();
+                isSyncing = false;
                 latencyRecorder.accept(System.nanoTime() - startNanos);
                 request.completion().run();
             }

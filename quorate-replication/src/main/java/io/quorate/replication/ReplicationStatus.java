@@ -34,5 +34,6 @@ public record ReplicationStatus(
             TrustState trust,
             long durableIndex,
             long appliedIndex,
-            boolean awaitingSnapshot) {}
+            boolean awaitingSnapshot,
+            int remainingBuildSteps) {}
 }

@@ -41,7 +41,6 @@ import org.slf4j.LoggerFactory;
 public final class DiskManager implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(DiskManager.class);
     private static final Duration DECISION_INTERVAL = Duration.ofMillis(500);
-    private static final Duration PROBE_INTERVAL = Duration.ofSeconds(1);
     private static final Duration COMPACTION_INTERVAL = Duration.ofSeconds(2);
 
     /** The preallocated space for flushes may take this part of a reserve. */
@@ -96,7 +95,7 @@ public final class DiskManager implements AutoCloseable {
         tasks.add(PeriodicTask.start("resize the levels", COMPACTION_INTERVAL, this::resizeLevels));
         tasks.add(PeriodicTask.start("limit the compactions", DECISION_INTERVAL, this::limitCompactions));
         tasks.add(PeriodicTask.start("reserve space for flushes", DECISION_INTERVAL, this::reserveFlushSpace));
-        tasks.add(PeriodicTask.start("probe the disk of the tables", PROBE_INTERVAL, probe::readBlock));
+        tasks.add(PeriodicTask.start("probe the disk of the tables", probe.getInterval(), probe::readBlock));
     }
 
     private void runPolicy() {

@@ -23,6 +23,10 @@ public enum ConditionFlag {
     APPLY_BLOCKED,
     APPLY_QUEUE_FULL,
     WARMING_UP,
+    /** The processor or the disk is far slower than a peer's, and the load is not the cause. */
+    SLOW,
+    /** The node was slow within the last minutes. With a replica's load, it may only appear to have recovered. */
+    RECENTLY_SLOW,
 
     /** A group repair has listed the node for a comparison with the chosen copy. Not updated during a quarantine. */
     COMPARISON_REQUIRED,

@@ -13,6 +13,8 @@ import static io.quorate.node.eligibility.ConditionFlag.LOG_WAITING_FOR_SPACE;
 import static io.quorate.node.eligibility.ConditionFlag.MARKERS_UNREAD;
 import static io.quorate.node.eligibility.ConditionFlag.NOT_CAUGHT_UP;
 import static io.quorate.node.eligibility.ConditionFlag.OPENED_EXTERNALLY;
+import static io.quorate.node.eligibility.ConditionFlag.RECENTLY_SLOW;
+import static io.quorate.node.eligibility.ConditionFlag.SLOW;
 import static io.quorate.node.eligibility.ConditionFlag.SNAPSHOT_UNCOMPARED;
 import static io.quorate.node.eligibility.ConditionFlag.SUSPENSION_DEFERRED;
 import static io.quorate.node.eligibility.ConditionFlag.SUSPENSION_OVERRIDDEN;
@@ -150,8 +152,15 @@ public record NodeEligibility(@Nullable String readRefusal, Promotion promotion,
         if (condition.hasFlag(APPLY_BLOCKED)) {
             return Promotion.of(Readiness.DELAYED, "its apply waits for a build or a repair");
         }
+        // A slow node is not blocked: it may hold the only right copy, which an operator must be able to choose.
+        if (condition.hasFlag(SLOW) && !condition.hasFlag(SUSPENSION_OVERRIDDEN)) {
+            return new Promotion(Readiness.DELAYED, "its processor or its disk is slow", false);
+        }
         if (condition.hasFlag(APPLY_QUEUE_FULL)) {
             return Promotion.of(Readiness.DEPRIORITIZED, "its apply queue is full");
+        }
+        if (condition.hasFlag(RECENTLY_SLOW)) {
+            return Promotion.of(Readiness.DEPRIORITIZED, "its processor or its disk was recently slow");
         }
         return condition.hasFlag(WARMING_UP)
                 ? Promotion.of(Readiness.WARMING_UP, "its code or its caches are cold")

@@ -38,6 +38,9 @@ final class PeerConnection extends ByteToMessageDecoder {
     static final byte APPLICATION_FRAME = 4;
     static final byte STORAGE_FRAME = 5;
 
+    /** Sent only from group version 4 on. */
+    static final byte HEALTH_FRAME = 6;
+
     private static final Logger LOG = LoggerFactory.getLogger(PeerConnection.class);
     private static final byte HELLO_FRAME = 1;
     private static final byte PING_FRAME = 2;
@@ -222,7 +225,7 @@ final class PeerConnection extends ByteToMessageDecoder {
     private void handleFrame(byte type, ByteBuf body) {
         if (listener == null && type == HELLO_FRAME) {
             acceptHello(Hello.decode(body.nioBuffer()));
-        } else if (listener != null && (type == PROTOCOL_FRAME || type == APPLICATION_FRAME || type == STORAGE_FRAME)) {
+        } else if (listener != null && type >= PROTOCOL_FRAME && type <= HEALTH_FRAME) {
             listener.onFrame(this, type, body);
         } else if (listener == null || type != PING_FRAME) {
             throw new MalformedDataException("unexpected frame type=" + type);

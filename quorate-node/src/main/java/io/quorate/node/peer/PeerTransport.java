@@ -43,6 +43,7 @@ public final class PeerTransport implements Transport {
     private @Nullable PeerConnection primaryConnection;
     private final Messenger applicationMessenger = new Messenger(PeerConnection.APPLICATION_FRAME);
     private final Messenger storageMessenger = new Messenger(PeerConnection.STORAGE_FRAME);
+    private final Messenger healthMessenger = new Messenger(PeerConnection.HEALTH_FRAME);
 
     public PeerTransport(PeerNetwork network, PeerListener listener) {
         this.network = network;
@@ -101,6 +102,10 @@ public final class PeerTransport implements Transport {
 
     public PeerMessenger getStorageMessenger() {
         return storageMessenger;
+    }
+
+    public PeerMessenger getHealthMessenger() {
+        return healthMessenger;
     }
 
     private Link getLink(NodeId peer) {
@@ -204,7 +209,11 @@ public final class PeerTransport implements Transport {
                     }
                 }
             } else if (isMember(connection)) {
-                Messenger messenger = type == PeerConnection.STORAGE_FRAME ? storageMessenger : applicationMessenger;
+                Messenger messenger = switch (type) {
+                    case PeerConnection.STORAGE_FRAME -> storageMessenger;
+                    case PeerConnection.HEALTH_FRAME -> healthMessenger;
+                    default -> applicationMessenger;
+                };
                 messenger.handler.accept(peer, ByteBufUtil.getBytes(body));
             }
         }

@@ -12,6 +12,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -30,6 +31,7 @@ final class PromotionRecorder {
     private final NodeConfig node;
     private final EventHistory history;
     private final LongSupplier recentStallMillis;
+    private final Function<NodeId, @Nullable String> slowCauseFinder;
 
     /** The node that this one follows, or itself as primary. */
     private @Nullable NodeId primary;
@@ -40,10 +42,18 @@ final class PromotionRecorder {
     private long detectionMillis;
 
     private String primaryLossCause = "no primary since its start";
+
+    /** Names the slow resource of the previous primary, if it had one. */
+    private String slowPrimaryNote = "";
     /** Initially above every epoch, because the first primary after a start may have been promoted long before. */
     private long lastPrimaryEpoch = Long.MAX_VALUE;
 
-    PromotionRecorder(NodeConfig node, EventHistory history, LongSupplier recentStallMillis) {
+    PromotionRecorder(
+            NodeConfig node,
+            EventHistory history,
+            LongSupplier recentStallMillis,
+            Function<NodeId, @Nullable String> slowCauseFinder) {
+        this.slowCauseFinder = slowCauseFinder;
         this.node = node;
         this.history = history;
         this.recentStallMillis = recentStallMillis;
@@ -63,6 +73,8 @@ final class PromotionRecorder {
                 lastContactNanos = System.nanoTime();
             }
             primaryLossCause = cause;
+            String slowCause = slowCauseFinder.apply(primary);
+            slowPrimaryNote = slowCause == null ? "" : String.join("", "; ", primary.name(), " had ", slowCause);
             detectionMillis = getMillisSinceContact();
         }
         if (state.role() == Role.PRIMARY && state.epoch() != lastPrimaryEpoch) {
@@ -97,7 +109,7 @@ final class PromotionRecorder {
                         commitIndex,
                         GroupEvent.Type.PROMOTION,
                         Objects.requireNonNull(state.primary()).name(),
-                        cause,
+                        cause.concat(slowPrimaryNote),
                         durationMillis,
                         state.epoch(),
                         state.role() == Role.PRIMARY ? GroupEvent.Reporter.PARTICIPANT : GroupEvent.Reporter.OBSERVER,

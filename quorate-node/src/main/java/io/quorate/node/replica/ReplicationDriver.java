@@ -42,6 +42,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -58,6 +59,7 @@ public final class ReplicationDriver implements AutoCloseable {
      * The components that a driver uses and does not own.
      *
      * @param admissionCheck returns why the group accepts no new member and no new vote, or null
+     * @param slowCauseFinder returns why a member is slow, or null
      * @param failureHandler stops the node
      */
     public record Dependencies(
@@ -71,6 +73,7 @@ public final class ReplicationDriver implements AutoCloseable {
             BooleanSupplier isDiskStalled,
             BooleanSupplier isWarmingUp,
             Supplier<@Nullable String> admissionCheck,
+            Function<NodeId, @Nullable String> slowCauseFinder,
             LongConsumer syncLatencyRecorder,
             LongConsumer commitLatencyRecorder,
             Consumer<Throwable> failureHandler) {}
@@ -133,7 +136,8 @@ public final class ReplicationDriver implements AutoCloseable {
         transport = new PeerTransport(dependencies.network(), new PeerInputs());
         replies = new CommitReplies(applyLoop, dependencies.commitLatencyRecorder());
         feeder = new ApplyFeeder(log::readEntries, applyLoop, replies, System::nanoTime);
-        promotions = new PromotionRecorder(node, dependencies.events(), executor::getRecentStallMillis);
+        promotions = new PromotionRecorder(
+                node, dependencies.events(), executor::getRecentStallMillis, dependencies.slowCauseFinder());
         protocol = new ReplicationEngine(
                 id, settings, recovered, log, transport, new ProtocolEffects(), new SecureRandom());
         CommitClock commitClock =
@@ -193,6 +197,15 @@ public final class ReplicationDriver implements AutoCloseable {
 
     public PeerMessenger getStorageMessenger() {
         return transport.getStorageMessenger();
+    }
+
+    public PeerMessenger getHealthMessenger() {
+        return transport.getHealthMessenger();
+    }
+
+    /** See {@link DurableLog#measureSyncAgeNanos}. */
+    public long measureSyncAgeNanos() {
+        return log.measureSyncAgeNanos();
     }
 
     public RetainedLog getRetainedLog() {

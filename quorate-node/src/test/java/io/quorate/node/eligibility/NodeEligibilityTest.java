@@ -13,6 +13,8 @@ import static io.quorate.node.eligibility.ConditionFlag.LOG_WAITING_FOR_SPACE;
 import static io.quorate.node.eligibility.ConditionFlag.MARKERS_UNREAD;
 import static io.quorate.node.eligibility.ConditionFlag.NOT_CAUGHT_UP;
 import static io.quorate.node.eligibility.ConditionFlag.OPENED_EXTERNALLY;
+import static io.quorate.node.eligibility.ConditionFlag.RECENTLY_SLOW;
+import static io.quorate.node.eligibility.ConditionFlag.SLOW;
 import static io.quorate.node.eligibility.ConditionFlag.SNAPSHOT_UNCOMPARED;
 import static io.quorate.node.eligibility.ConditionFlag.SUSPENSION_DEFERRED;
 import static io.quorate.node.eligibility.ConditionFlag.SUSPENSION_OVERRIDDEN;
@@ -104,11 +106,12 @@ class NodeEligibilityTest {
                 "a suspension and its override do not affect isBlocked",
                 condition,
                 promotion.isBlocked() == ((flags & (UNABLE_TO_WRITE | DELAYED)) != 0));
-        Readiness bestReadiness = promotion.isBlocked()
-                ? Readiness.DELAYED
-                : isComparing || condition.hasFlag(APPLY_QUEUE_FULL)
-                        ? Readiness.DEPRIORITIZED
-                        : condition.hasFlag(WARMING_UP) ? Readiness.WARMING_UP : Readiness.READY;
+        Readiness bestReadiness =
+                promotion.isBlocked() || (condition.hasFlag(SLOW) && !condition.hasFlag(SUSPENSION_OVERRIDDEN))
+                        ? Readiness.DELAYED
+                        : isComparing || condition.hasFlag(APPLY_QUEUE_FULL) || condition.hasFlag(RECENTLY_SLOW)
+                                ? Readiness.DEPRIORITIZED
+                                : condition.hasFlag(WARMING_UP) ? Readiness.WARMING_UP : Readiness.READY;
         verifyInvariant(
                 "the worst obstacle determines the readiness",
                 condition,

@@ -34,6 +34,7 @@ final class NodeProcess implements ReplicationListener, SimulatedPipeline.Host {
     final ClientRequests clients;
     final SimulatedPipeline pipeline;
     final ReplicationProtocol protocol;
+    final SimulatedHealthMonitor health;
     RoleState roleState = new RoleState(Role.REPLICA, 0, null);
     Membership membership = Membership.EMPTY;
     long commitIndex;
@@ -65,6 +66,7 @@ final class NodeProcess implements ReplicationListener, SimulatedPipeline.Host {
                 machine.id, SimulatedGroup.SETTINGS, recovered, storage, this::sendEnvelope, this, scheduler.random);
         pipeline = new SimulatedPipeline(machine.id, this, store, storage, protocol);
         clients = new ClientRequests(group, this);
+        health = new SimulatedHealthMonitor(group, this);
     }
 
     @Override
@@ -120,7 +122,10 @@ final class NodeProcess implements ReplicationListener, SimulatedPipeline.Host {
         Readiness codeReadiness = machine.warmingUp ? Readiness.WARMING_UP : Readiness.READY;
         Readiness queueReadiness = machine.applyQueueOverflowing ? Readiness.DEPRIORITIZED : codeReadiness;
         Readiness applyReadiness = store.isBlocked() ? Readiness.DELAYED : queueReadiness;
-        protocol.setReadiness(machine.getDiskFault() == Machine.DiskFault.FULL ? Readiness.UNABLE : applyReadiness);
+        protocol.setReadiness(
+                machine.getDiskFault() == Machine.DiskFault.FULL
+                        ? Readiness.UNABLE
+                        : health.limitReadiness(applyReadiness));
         long delayMicros = 1000L * protocol.poll(scheduler.getNowMillis() + machine.clockOffsetMillis);
         applier.scheduleApply();
         clients.checkRequests();

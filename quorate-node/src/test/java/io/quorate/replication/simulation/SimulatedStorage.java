@@ -25,6 +25,7 @@ final class SimulatedStorage implements LogStorage {
     private long requestedSequence;
     private long startedSequence;
     private boolean syncing;
+    private long syncStartMicros;
 
     SimulatedStorage(Scheduler scheduler, Machine machine, NodeProcess process) {
         this.scheduler = scheduler;
@@ -99,9 +100,14 @@ final class SimulatedStorage implements LogStorage {
         startSync();
     }
 
+    long getSyncAgeMicros() {
+        return syncing ? scheduler.getNowMicros() - syncStartMicros : 0;
+    }
+
     private void startSync() {
         if (!syncing && startedSequence < requestedSequence) {
             syncing = true;
+            syncStartMicros = scheduler.getNowMicros();
             machine.syncCount++;
             startedSequence = requestedSequence;
             int changeCount = unsyncedChanges.size();

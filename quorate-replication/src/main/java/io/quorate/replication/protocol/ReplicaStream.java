@@ -198,7 +198,7 @@ final class ReplicaStream {
 
     ReplicationStatus.ReplicaStatus getStatus() {
         if (run == null) {
-            return new ReplicationStatus.ReplicaStatus(id, false, TrustState.STALE, 0, 0, false);
+            return new ReplicationStatus.ReplicaStatus(id, false, TrustState.STALE, 0, 0, false, 0);
         }
         NodeReport report = run.getReport();
         return new ReplicationStatus.ReplicaStatus(
@@ -207,6 +207,7 @@ final class ReplicaStream {
                 report.trust(),
                 run.getDurableIndex(),
                 report.appliedIndex(),
-                report.isAwaitingSnapshot());
+                report.isAwaitingSnapshot(),
+                report.remainingBuildSteps());
     }
 }

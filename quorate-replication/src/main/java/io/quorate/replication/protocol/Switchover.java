@@ -13,12 +13,20 @@ import org.jspecify.annotations.Nullable;
 /** A planned handover to {@code target}, which happens at {@code deadlineMillis} even if the log has not drained. */
 record Switchover(NodeId target, long deadlineMillis) {
 
-    /** Returns the most applied replica that could serve at once. */
+    /** Returns the best replica that could serve at once: by its priority, then its build, then its applied index. */
     static Optional<NodeId> chooseTarget(NodeContext node, ReplicaSet replicas) {
         return replicas.listStatuses().stream()
                 .filter(status -> findRefusalReason(node, replicas, status.id()) == null)
-                .max(Comparator.comparingLong(ReplicationStatus.ReplicaStatus::appliedIndex))
+                .max(Comparator.comparing(
+                                (ReplicationStatus.ReplicaStatus status) -> hasNormalPriority(replicas, status.id()))
+                        .thenComparingInt(status -> -status.remainingBuildSteps())
+                        .thenComparingLong(ReplicationStatus.ReplicaStatus::appliedIndex))
                 .map(ReplicationStatus.ReplicaStatus::id);
+    }
+
+    private static boolean hasNormalPriority(ReplicaSet replicas, NodeId id) {
+        ReplicaRun run = replicas.findReachableRun(id);
+        return run != null && run.getReport().readiness() != Readiness.DEPRIORITIZED;
     }
 
     /** Returns why {@code target} could not serve at once, or null if it could. */
@@ -36,7 +44,7 @@ record Switchover(NodeId target, long deadlineMillis) {
             return "it has not caught up since it started";
         }
         if (report.readiness() == Readiness.DELAYED || report.readiness() == Readiness.UNABLE) {
-            return "its apply or its build is delayed, or its disk is full or stalled";
+            return "its apply or its build is delayed, or its disk is full or stalled, or it is slow";
         }
         long backlog = node.log.getCommitIndex() - report.appliedIndex();
         if (backlog > node.settings.maxPromotionBacklog()) {

@@ -1,0 +1,68 @@
+package io.quorate.replication.health;
+
+import java.util.Arrays;
+
+/** A part of a node's host that can be slow, with the rules for comparing two nodes (journal/slow-nodes.md). */
+public enum Resource {
+    /** A pause that recurs every second leaves every second sample unaffected. */
+    PROCESSOR(15, 2400, 1),
+    DISK_READS(15_000, 2400, 0),
+    /** Commits need a primary's fsyncs only while replicas are absent, so a stall is tolerated for longer. */
+    LOG_SYNCS(25_000, 3400, 0);
+
+    private static final int MIN_DELAY_RATIO = 4;
+
+    /** A peer must have this multiple of the processor time that a delayed node uses. */
+    private static final int MIN_PROCESSOR_RATIO = 3;
+
+    /** Half of what the slowest common cloud volumes deliver. */
+    private static final long MAX_BYTES_PER_SECOND = 64L << 20;
+
+    /** Half of each second. */
+    private static final long MAX_BUSY_MICROS = 500_000;
+
+    private final long slowDelay;
+    final long minDurationMillis;
+
+    /** The number of consecutive samples without a delay that does not end a slow period. */
+    final int maxGapSampleCount;
+
+    Resource(long slowDelay, long minDurationMillis, int maxGapSampleCount) {
+        this.slowDelay = slowDelay;
+        this.minDurationMillis = minDurationMillis;
+        this.maxGapSampleCount = maxGapSampleCount;
+    }
+
+    long getDelay(HealthSample sample) {
+        return switch (this) {
+            case PROCESSOR -> sample.delayedPercent();
+            case DISK_READS -> sample.readMicros();
+            case LOG_SYNCS -> sample.syncMicros();
+        };
+    }
+
+    boolean isSlowIn(HealthSample sample) {
+        return getDelay(sample) >= slowDelay;
+    }
+
+    /** Returns whether {@code peer} has no slow resource, and would carry the load of {@code own} with far less delay. */
+    boolean isHealthier(HealthSample peer, HealthSample own) {
+        return Arrays.stream(values()).noneMatch(resource -> resource.isSlowIn(peer))
+                && MIN_DELAY_RATIO * getDelay(peer) <= getDelay(own)
+                && !isExplainedByLoad(own.load(), peer);
+    }
+
+    /** A replica has less work than a primary, so its shorter delays alone show nothing about its host. */
+    private boolean isExplainedByLoad(HealthSample.Load load, HealthSample peer) {
+        if (this == PROCESSOR) {
+            return MIN_PROCESSOR_RATIO * load.usedMillicores() > peer.load().availableMillicores();
+        }
+        // A saturated disk completes at least one read in each of its unloaded latencies. If the peer's disk could do
+        // these
+        // reads one at a time and be half idle, it is the faster one.
+        return load.readsPerSecond() * peer.readMicros() > MAX_BUSY_MICROS
+                || load.bytesPerSecond() > MAX_BYTES_PER_SECOND
+                // The measured durations include the wait for a processor after each request.
+                || 4 * load.usedMillicores() > 3 * load.availableMillicores();
+    }
+}
