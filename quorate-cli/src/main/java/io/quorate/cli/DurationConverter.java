@@ -7,9 +7,9 @@ import java.util.regex.Pattern;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
-/** Parses durations such as {@code 500ms}, {@code 1.5s}, {@code 10m} and {@code 2h}. A bare number is in seconds. */
+/** Parses durations such as {@code 500ms}, {@code 1.5s}, {@code 10m}, {@code 2h} and {@code 7d}. A bare number is in seconds. */
 final class DurationConverter implements ITypeConverter<Duration> {
-    private static final Pattern SYNTAX = Pattern.compile("(\\d{1,6}(?:\\.\\d+)?) ?(ms|s|m|h|)");
+    private static final Pattern SYNTAX = Pattern.compile("(\\d{1,6}(?:\\.\\d+)?) ?(ms|s|m|h|d|)");
 
     @Override
     public Duration convert(String text) {
@@ -22,6 +22,7 @@ final class DurationConverter implements ITypeConverter<Duration> {
             case "ms" -> ChronoUnit.MILLIS;
             case "m" -> ChronoUnit.MINUTES;
             case "h" -> ChronoUnit.HOURS;
+            case "d" -> ChronoUnit.DAYS;
             default -> ChronoUnit.SECONDS;
         };
         return Duration.ofNanos(Math.round(

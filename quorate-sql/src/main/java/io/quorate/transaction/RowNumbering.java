@@ -181,7 +181,7 @@ public final class RowNumbering {
     }
 
     private CompletableFuture<Integer> commitBatch(Batch batch) {
-        LockRequester requester = new LockRequester(owner, new ExecutionControl(), Duration.ZERO, Duration.ZERO);
+        LockRequester requester = new LockRequester(owner, new ExecutionControl(), Duration.ZERO, Duration.ZERO, null);
         Transaction transaction = new Transaction(manager, requester.owner(), false, false);
         List<byte[]> skippedKeys = new ArrayList<>();
         try {

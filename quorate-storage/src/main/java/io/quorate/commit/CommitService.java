@@ -31,6 +31,11 @@ public interface CommitService {
          */
         default void acknowledgeEarly() {}
 
+        /** Returns the SQL account that the entry records from group version 4, or null. */
+        default @Nullable String getAccount() {
+            return null;
+        }
+
         /** Returns the trace that follows a write entry from its append to its commit. */
         default WriteTrace getTrace() {
             return WriteTrace.DISABLED;
@@ -42,6 +47,21 @@ public interface CommitService {
         CompletableFuture<@Nullable Void> outcome = new CompletableFuture<>();
         request.accept(error -> Futures.completeFuture(outcome, error));
         return outcome;
+    }
+
+    /** Like {@link #adaptCallback(Consumer)}, for an entry that records {@code account}. */
+    static CompletableFuture<@Nullable Void> adaptCallback(@Nullable String account, Consumer<Callback> request) {
+        return adaptCallback(callback -> request.accept(new Callback() {
+            @Override
+            public void complete(@Nullable SqlException error) {
+                callback.complete(error);
+            }
+
+            @Override
+            public @Nullable String getAccount() {
+                return account;
+            }
+        }));
     }
 
     /** Returns the epoch in which this node is primary and has applied all earlier epochs, or {@link #NO_EPOCH}. */

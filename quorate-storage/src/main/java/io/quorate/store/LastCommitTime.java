@@ -2,7 +2,7 @@ package io.quorate.store;
 
 /** The commit time of the last applied entry that has one, as a replicated record. Only the apply thread uses it. */
 final class LastCommitTime {
-    private static final String KEY = "commit-time";
+    static final String KEY = "commit-time";
 
     private long micros;
     private long writtenMicros;

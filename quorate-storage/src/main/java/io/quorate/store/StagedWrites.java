@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * byte and the entry's value. Methods are for the apply thread unless they say otherwise.
  */
 public final class StagedWrites {
-    private static final String STATE_KEY = "staged-writes";
+    static final String STATE_KEY = "staged-writes";
     private static final int FORMAT_VERSION = 1;
     private static final int MAX_STEP_BYTES = 1 << 20;
     private static final byte[] EMPTY = {};

@@ -20,6 +20,25 @@ public record StoreCheckpoint(Path directory) {
         return Database.decodeNumber(readMetadata(Database.APPLIED_INDEX_KEY));
     }
 
+    /** Returns the commit time at the applied index in microseconds since 1970, or 0 below group version 4. */
+    public long readCommitTimeMicros() {
+        return Database.decodeNumber(readMetadata(LastCommitTime.KEY));
+    }
+
+    /** Returns whether a table is incomplete, because the node was left out of a cut-over. */
+    public boolean hasStagedWrites() {
+        return readMetadata(Database.LOCAL_PREFIX + StagedWrites.STATE_KEY) != null;
+    }
+
+    /** Checks every block of one table file, and throws {@link StoreException} if one is damaged. */
+    public void verifyTableFile(String name) {
+        try {
+            TableFileVerifier.verifyFile(directory.resolve(name));
+        } catch (RocksDBException e) {
+            throw new StoreException("cannot verify " + directory.resolve(name), e);
+        }
+    }
+
     /** Reads a checkpoint that {@link Store#prepareSnapshot} has prepared, without changing the directory. */
     public <T> T readTables(Function<ReadView, T> reader) {
         return callGeneration(true, generation -> {

@@ -23,15 +23,21 @@ final class TableFileVerifier {
 
     /** Reads the footer and every block from the file system, unless {@code path} is no longer a live file. */
     static void verifyFile(RocksDB rocksDb, Path path) throws RocksDBException {
-        try (Options options = new Options().setTableFormatConfig(new BlockBasedTableConfig().setNoBlockCache(true));
-                SstFileReader reader = new SstFileReader(options)) {
-            reader.open(path.toString());
-            reader.verifyChecksum();
+        try {
+            verifyFile(path);
         } catch (RocksDBException e) {
             // A compaction may have deleted the file meanwhile.
             if (listLiveFiles(rocksDb).contains(path)) {
                 throw e;
             }
+        }
+    }
+
+    static void verifyFile(Path path) throws RocksDBException {
+        try (Options options = new Options().setTableFormatConfig(new BlockBasedTableConfig().setNoBlockCache(true));
+                SstFileReader reader = new SstFileReader(options)) {
+            reader.open(path.toString());
+            reader.verifyChecksum();
         }
     }
 

@@ -245,7 +245,7 @@ class StoreTest {
 
     @Test
     void refusesNewerFormats() {
-        assertThatThrownBy(() -> fixture.applyPayload(new byte[] {3, 1})).hasMessageContaining("log entry payload");
+        assertThatThrownBy(() -> fixture.applyPayload(new byte[] {4, 1})).hasMessageContaining("log entry payload");
 
         fixture.getStore().getApplier().getBatch().putMetadata("format-version", new byte[] {
             (byte) (GroupVersion.LATEST.getNumber() + 1)

@@ -1,23 +1,16 @@
 package io.quorate.cli.recovery;
 
-import io.quorate.base.OperationException;
 import io.quorate.cli.common.BaseCommand;
 import io.quorate.cli.common.ClusterCommand;
 import io.quorate.cli.common.TextFormat;
-import io.quorate.cluster.GroupConfig;
-import io.quorate.cluster.NodeConfig;
-import io.quorate.cluster.admin.GroupView;
-import io.quorate.cluster.admin.NodeStatus;
 import io.quorate.cluster.security.Credentials;
 import io.quorate.node.backup.BackupCreator;
 import io.quorate.node.backup.BackupManifest;
 import io.quorate.node.backup.BackupRequest;
 import io.quorate.node.backup.Backups;
-import io.quorate.node.backup.RestoreRequest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -138,33 +131,11 @@ public final class BackupCommand {
 
         @Override
         protected void runCommand() throws IOException {
-            NodeConfig node = getCluster().getNode(nodeId);
-            GroupConfig group = getCluster().getGroup(node.group());
-            GroupView view = getClient().readGroup(group);
-            List<String> activeIds = view.listStatuses().stream()
-                    .filter(status -> status.state() != NodeStatus.State.EMPTY)
-                    .map(NodeStatus::id)
-                    .toList();
-            if (!activeIds.isEmpty()) {
-                throw OperationException.ofRefusal(
-                        "cannot restore into group %s: nodes %s run with its present data; stop them first"
-                                .formatted(node.group(), activeIds));
-            }
-            RestoreRequest request = new RestoreRequest(
-                    directory,
-                    node,
-                    Credentials.read(getCluster()).clusterId(),
-                    getCluster().memoryProfile(),
-                    successor.listOtherMembers(group, nodeId),
-                    allowOtherGroup);
-            Backups.RestoreResult restored = Backups.restoreBackup(request);
-            String fileStep = GenerationRecorder.recordGeneration(
-                    getCluster().file(), group, view, restored.groupId(), this::printDiagnostic);
-            Result result = Result.of(directory, restored.manifest());
-            printResult(
-                    result,
-                    result.formatText("restored") + fileStep + "\nStart " + nodeId + ". "
-                            + successor.describeNextSteps(group, nodeId));
+            GroupRestore.Outcome outcome = new GroupRestore(
+                            getCluster(), getClient(), nodeId, successor, allowOtherGroup)
+                    .restoreBackup(directory, this::printDiagnostic);
+            Result result = Result.of(directory, outcome.manifest());
+            printResult(result, result.formatText("restored") + outcome.nextSteps());
         }
     }
 }

@@ -7,7 +7,7 @@ import java.util.List;
 import picocli.CommandLine.Option;
 
 /** Selects the members of the group that a recovery or a restore creates. */
-final class SuccessorOptions {
+public final class SuccessorOptions {
     @Option(
             names = "--single-copy",
             description =

@@ -15,11 +15,6 @@ import io.quorate.node.snapshot.IncomingDirectory;
 import io.quorate.node.snapshot.SnapshotDownload;
 import io.quorate.platform.Directories;
 import io.quorate.replication.NodeId;
-import io.quorate.store.ReadView;
-import io.quorate.store.Store;
-import io.quorate.store.StoreCheckpoint;
-import io.quorate.store.StoreOptions;
-import io.quorate.store.check.TableContent;
 import io.quorate.store.payload.StoreException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -28,17 +23,14 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.HashSet;
 import java.util.HexFormat;
-import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import org.jspecify.annotations.Nullable;
 
 /** Copies a node's tables into a directory. After a failure the directory keeps the partial copy, which a later run continues. */
 public final class BackupCreator {
@@ -157,27 +149,14 @@ public final class BackupCreator {
             download.deleteFiles();
             throw new IOException("a consistency check after the copy has found a fault in its data");
         }
-        Path copy = download.createWorkingCopy(snapshot);
-        long logIndex = Store.prepareSnapshot(copy, StoreOptions.SMALL).getAppliedIndex();
-        List<TableContent> tables = new StoreCheckpoint(copy).readTables(TableContent::readTables);
-        Instant commitTime = new StoreCheckpoint(copy).<@Nullable Instant>readTables(ReadView::findCommitTime);
-        Path tablesDirectory = BackupManifest.getTablesDirectory(request.directory());
-        Files.deleteIfExists(request.directory().resolve(BackupManifest.FILE_NAME));
-        Directories.deleteRecursively(tablesDirectory);
-        Files.move(copy, tablesDirectory);
-        BackupManifest manifest = new BackupManifest(
-                BackupManifest.FORMAT_VERSION,
-                request.clusterId(),
-                status.group(),
-                status.groupId(),
-                status.id(),
-                status.epoch(),
-                logIndex,
-                Objects.requireNonNullElse(commitTime, source.selectionTime()),
-                BackupManifest.describeFiles(tablesDirectory),
-                checkResult == CheckReport.Result.CONSISTENT,
-                tables);
-        BackupManifest.describeMismatches(tables)
+        BackupManifest manifest = BackupManifest.adoptCheckpoint(
+                download.createWorkingCopy(snapshot),
+                request.directory(),
+                new BackupManifest.Origin(
+                        request.clusterId(), status.group(), status.groupId(), status.id(), status.epoch()),
+                source.selectionTime(),
+                checkResult == CheckReport.Result.CONSISTENT);
+        BackupManifest.describeMismatches(manifest.tables())
                 .ifPresent(mismatches -> selector.reportUnconfirmed("on node " + status.id() + ", " + mismatches));
         if (source.confirmed() && !manifest.confirmed()) {
             // If the group is lost, this may be the last copy. The transfer file stays, so that a later run continues.

@@ -4,7 +4,10 @@ import io.quorate.base.AtomicFiles;
 import io.quorate.base.OperationException;
 import io.quorate.cluster.admin.Json;
 import io.quorate.platform.Directories;
+import io.quorate.store.ReadView;
+import io.quorate.store.Store;
 import io.quorate.store.StoreCheckpoint;
+import io.quorate.store.StoreOptions;
 import io.quorate.store.check.TableContent;
 import io.quorate.store.payload.StoreException;
 import java.io.IOException;
@@ -65,6 +68,38 @@ public record BackupManifest(
 
     /** One file in {@link #getTablesDirectory}. */
     public record TableFile(String name, long byteCount, String sha256) {}
+
+    /** The node whose data a backup holds. */
+    public record Origin(
+            UUID clusterId, String group, @Nullable String groupId, String node, long epoch) {}
+
+    /**
+     * Verifies {@code checkpoint}, moves it into {@code backupDirectory} in place of an earlier backup, and returns its
+     * manifest, unwritten. {@code defaultTime} is the time of data below group version 4.
+     */
+    static BackupManifest adoptCheckpoint(
+            Path checkpoint, Path backupDirectory, Origin origin, Instant defaultTime, boolean confirmed)
+            throws IOException {
+        long logIndex = Store.prepareSnapshot(checkpoint, StoreOptions.SMALL).getAppliedIndex();
+        List<TableContent> tables = new StoreCheckpoint(checkpoint).readTables(TableContent::readTables);
+        Instant commitTime = new StoreCheckpoint(checkpoint).<@Nullable Instant>readTables(ReadView::findCommitTime);
+        Path tablesDirectory = getTablesDirectory(backupDirectory);
+        Files.deleteIfExists(backupDirectory.resolve(FILE_NAME));
+        Directories.deleteRecursively(tablesDirectory);
+        Files.move(checkpoint, tablesDirectory);
+        return new BackupManifest(
+                FORMAT_VERSION,
+                origin.clusterId(),
+                origin.group(),
+                origin.groupId(),
+                origin.node(),
+                origin.epoch(),
+                logIndex,
+                Objects.requireNonNullElse(commitTime, defaultTime),
+                describeFiles(tablesDirectory),
+                confirmed,
+                tables);
+    }
 
     static Path getTablesDirectory(Path backupDirectory) {
         return backupDirectory.resolve("tables");

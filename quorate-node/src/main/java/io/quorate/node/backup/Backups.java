@@ -25,6 +25,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -32,6 +33,7 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The operations of {@code quorate backup}. They run in the command's process. */
 public final class Backups {
@@ -57,13 +59,10 @@ public final class Backups {
         NodeConfig node = request.node();
         UUID clusterId = request.clusterId();
         DataDirectory dataDirectory = new DataDirectory(node.dataDirectory());
-        String remedy = "stop node " + node.id() + " and move its data directory away";
-        // These two may be mount points or symbolic links.
-        Path[] subdirectories = {dataDirectory.getLogDirectory(), dataDirectory.getTablesDirectory()};
-        requireEmptyDirectory(dataDirectory.root(), remedy, subdirectories);
-        Arrays.stream(subdirectories).forEach(subdirectory -> requireEmptyDirectory(subdirectory, remedy));
+        requireEmptyNode(node);
         if (!request.allowOtherGroup()) {
-            requireSameGroup(BackupManifest.read(directory), node.group(), clusterId);
+            BackupManifest origin = BackupManifest.read(directory);
+            requireSameGroup(origin.group(), origin.clusterId(), node.group(), clusterId);
         }
         // A backup with a damaged index still holds the rows.
         BackupManifest manifest = verifyFiles(directory);
@@ -102,14 +101,32 @@ public final class Backups {
         }
     }
 
+    /** Refuses a node whose data directory has any content. */
+    public static void requireEmptyNode(NodeConfig node) {
+        DataDirectory dataDirectory = new DataDirectory(node.dataDirectory());
+        String remedy = "stop node " + node.id() + " and move its data directory away";
+        // These two may be mount points or symbolic links.
+        Path[] subdirectories = {dataDirectory.getLogDirectory(), dataDirectory.getTablesDirectory()};
+        requireEmptyDirectory(dataDirectory.root(), remedy, subdirectories);
+        Arrays.stream(subdirectories).forEach(subdirectory -> requireEmptyDirectory(subdirectory, remedy));
+    }
+
+    /** Moves {@code checkpoint} into a new backup in {@code directory}, whose table files are not synced. */
+    public static void writeBackup(Path checkpoint, Path directory, BackupManifest.Origin origin) throws IOException {
+        Files.createDirectories(directory);
+        BackupManifest.adoptCheckpoint(checkpoint, directory, origin, Instant.now(), false)
+                .write(directory);
+    }
+
     /** Group ids are not compared, because every recovery and restore changes them. */
-    private static void requireSameGroup(BackupManifest manifest, String group, UUID clusterId) {
-        UUID backupClusterId = Objects.requireNonNullElse(manifest.clusterId(), clusterId);
-        if (!manifest.group().equals(group) || !backupClusterId.equals(clusterId)) {
+    public static void requireSameGroup(
+            String sourceGroup, @Nullable UUID sourceClusterId, String group, UUID clusterId) {
+        UUID backupClusterId = Objects.requireNonNullElse(sourceClusterId, clusterId);
+        if (!sourceGroup.equals(group) || !backupClusterId.equals(clusterId)) {
             throw OperationException.ofRefusal(
                     "cannot restore a backup of group %s%s into group %s; pass --allow-other-group if that is intended"
                             .formatted(
-                                    manifest.group(),
+                                    sourceGroup,
                                     backupClusterId.equals(clusterId)
                                             ? ""
                                             : " of another cluster (cluster_id=" + backupClusterId + ")",

@@ -49,6 +49,11 @@ public final class EventReplicator {
         replicated = ReplicatedEvents.open(node.store(), codec);
     }
 
+    /** Lets {@code store} apply the entries of events without a replicator, for a replay. */
+    public static void registerHandler(Store store, String group) {
+        ReplicatedEvents.open(store, new EventCodec(group));
+    }
+
     public PeriodicTask start() {
         node.network().serveRequests(SERVICE, Thread::startVirtualThread, (_, request) -> answerRequest(request));
         PeriodicTask task = PeriodicTask.start("replicate events", POLL_INTERVAL, this::replicateChanges);

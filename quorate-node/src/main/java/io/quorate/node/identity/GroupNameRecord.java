@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * The group's name in the replicated state, from group version 4. It holds for one group id, because a backup can be
  * restored into a group of another name. The apply thread changes it, and any thread may read it.
  */
-final class GroupNameRecord implements EntryHandler {
+public final class GroupNameRecord implements EntryHandler {
     private static final String KEY = "group-name";
     private static final int FORMAT_VERSION = 1;
 
@@ -39,7 +39,7 @@ final class GroupNameRecord implements EntryHandler {
     }
 
     /** Loads the name and registers its entry handler. Call it before the store applies any entry. */
-    static GroupNameRecord open(Store store) {
+    public static GroupNameRecord open(Store store) {
         GroupNameRecord record = new GroupNameRecord(store);
         store.getApplier().registerHandler(PayloadKind.GROUP_NAME, record);
         return record;

@@ -9,6 +9,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives a commit time to every payload from the one that raises the group to version 4 on. The time is the primary's,
@@ -37,6 +38,13 @@ final class CommitClock {
         return appliedVersion.get().isAtLeast(GroupVersion.V4) || PayloadHeader.hasTimeField(payload)
                 ? PayloadHeader.copyWithTimeField(payload)
                 : payload;
+    }
+
+    /** Like {@link #preparePayload(byte[])}, and records {@code account} if the group version allows it. */
+    byte[] preparePayload(byte[] payload, @Nullable String account) {
+        return account != null && appliedVersion.get().isAtLeast(GroupVersion.V4)
+                ? PayloadHeader.copyWithAccount(payload, account)
+                : preparePayload(payload);
     }
 
     /** Passes the payload with its time to {@code log}, and returns the result of that. Call it in log order. */

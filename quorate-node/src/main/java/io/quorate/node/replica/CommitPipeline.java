@@ -206,7 +206,8 @@ final class CommitPipeline implements CommitService {
 
     @Override
     public void submit(long epoch, byte[] payload, Callback callback) {
-        queueRequest(new Request(epoch, commitClock.preparePayload(payload), RequestKind.WRITE, callback));
+        queueRequest(new Request(
+                epoch, commitClock.preparePayload(payload, callback.getAccount()), RequestKind.WRITE, callback));
     }
 
     @Override

@@ -63,6 +63,10 @@ public record DataDirectory(Path root) {
         return root.resolve("snapshot-outgoing");
     }
 
+    public Path getArchiveDirectory() {
+        return getTablesFileSystemRoot().resolve("archive-outgoing");
+    }
+
     public Path getWarmUpDirectory() {
         return root.resolve("warm-up");
     }

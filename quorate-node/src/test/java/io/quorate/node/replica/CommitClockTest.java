@@ -8,11 +8,13 @@ import io.quorate.store.GroupVersion;
 import io.quorate.store.ReadView;
 import io.quorate.store.StoreFixture;
 import io.quorate.store.payload.PayloadHeader;
+import io.quorate.store.payload.PayloadKind;
 import io.quorate.store.payload.WriteEntryBuilder;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -68,6 +70,17 @@ class CommitClockTest {
         try (ReadView view = fixture.getStore().openReadView()) {
             return view.findCommitTime();
         }
+    }
+
+    @Test
+    void recordsTheAccountOnlyFromVersion4() {
+        assertThat(clock.preparePayload(EMPTY_WRITE, "app")).isEqualTo(EMPTY_WRITE);
+        commitPayload(1, GroupVersion.V4.encodeEntry());
+        commitPayload(1, clock.preparePayload(EMPTY_WRITE, "app"));
+
+        ByteReader body = new ByteReader(log.getLast());
+        assertThat(PayloadHeader.read(body)).isEqualTo(new PayloadHeader(PayloadKind.WRITE, wallMicros, "app"));
+        assertThat(body.readBytes(body.remaining())).isEqualTo(Arrays.copyOfRange(EMPTY_WRITE, 2, EMPTY_WRITE.length));
     }
 
     @Test

@@ -17,6 +17,11 @@ public interface DdlService {
     /** Commits {@code entry}. The caller holds the writes to its tables. */
     CompletableFuture<@Nullable Void> changeCatalog(long epoch, CatalogEntry entry);
 
+    /** Like {@link #changeCatalog(long, CatalogEntry)}, and records {@code account} if the log can. */
+    default CompletableFuture<@Nullable Void> changeCatalog(long epoch, CatalogEntry entry, String account) {
+        return changeCatalog(epoch, entry);
+    }
+
     /**
      * Runs an ALTER TABLE, CREATE INDEX or DROP INDEX statement on {@code table} as a migration, or attaches to an
      * unfinished migration with the same statement. Blocks until the migration ends; KILL cancels a migration that the statement has started. The statement is planned

@@ -196,7 +196,11 @@ final class Execution implements ExecutionContext, StatementContext {
     LockRequester createLockRequester() {
         SessionSettings settings = session.state.getSettings();
         return new LockRequester(
-                session.transactions.lockOwner, control, settings.getLockWaitTimeout(), settings.getTableLockTimeout());
+                session.transactions.lockOwner,
+                control,
+                settings.getLockWaitTimeout(),
+                settings.getTableLockTimeout(),
+                getOptions().user());
     }
 
     /** A replica discards its tables only while it refuses reads, so a check after a read of the catalog confirms it. */

@@ -26,7 +26,7 @@ public record TableContent(String table, EntryDigest rows, List<String> mismatch
                 .toList();
     }
 
-    private static TableContent readTable(ReadView view, TableDefinition table) {
+    public static TableContent readTable(ReadView view, TableDefinition table) {
         IndexKeyEncoder encoder = new IndexKeyEncoder(table);
         ByteWriter key = new ByteWriter();
         EntryDigest[] expected = new EntryDigest[table.indexes().size()];
