@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * This node's build of one running migration. A build that was deleted to free disk space is suspended: it has no
- * shadow table. Only the apply thread changes it.
+ * shadow table. Only the apply thread changes it, unless a method says otherwise.
  */
 final class LocalBuild {
     private static final ShadowProgress SUSPENDED_PROGRESS = new ShadowProgress(
@@ -40,10 +40,12 @@ final class LocalBuild {
     private final ConversionVersion conversionVersion;
     private final Function<ShadowPlan, ShadowBuilder> builderFactory;
 
+    private final Object controlsLock = new Object();
     private final long startNanos = System.nanoTime();
     private volatile RemainingTimeEstimator estimator = new RemainingTimeEstimator();
     private volatile @Nullable ShadowProgress leader;
     private volatile Controls controls;
+    private volatile boolean isDeferred;
 
     /** Whether the build has run at its own speed since the migration started, and its time is yet to be taken. */
     private volatile boolean isTimed;
@@ -120,9 +122,25 @@ final class LocalBuild {
         if (controls.paused() || controls.maxRowsPerSecond() != 0) {
             isTimed = false;
         }
-        findBuilder()
-                .ifPresent(current ->
-                        current.setControls(controls.paused(), controls.maxRowsPerSecond(), cutOverIndex != 0));
+        forwardControls();
+    }
+
+    /** While {@code deferred}, the build starts no task unless its cut-over is committed. Thread-safe. */
+    void setDeferred(boolean deferred) {
+        if (deferred != isDeferred) {
+            isDeferred = deferred;
+            isTimed = false;
+            estimator = new RemainingTimeEstimator();
+            forwardControls();
+        }
+    }
+
+    private void forwardControls() {
+        synchronized (controlsLock) {
+            findBuilder()
+                    .ifPresent(current -> current.setControls(
+                            controls.paused() || isDeferred, controls.maxRowsPerSecond(), cutOverIndex != 0));
+        }
     }
 
     /** Lets the build exceed its row limit until it has reached {@code progress} of another node. Thread-safe. */
@@ -186,6 +204,9 @@ final class LocalBuild {
     /** Thread-safe. */
     synchronized BuildReport createReport() {
         ShadowProgress progress = findBuilder().map(ShadowBuilder::getProgress).orElse(SUSPENDED_PROGRESS);
+        if (isDeferred && !controls.paused()) {
+            progress = progress.withWaitReason("the replicas build first");
+        }
         return new BuildReport(stage.buildId(), progress, estimateRemainingTime(progress));
     }
 

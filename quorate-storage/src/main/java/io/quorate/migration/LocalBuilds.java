@@ -26,6 +26,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -140,6 +141,11 @@ public final class LocalBuilds implements AutoCloseable {
             Optional.ofNullable(builds.get(leader.buildId()))
                     .ifPresent(build -> build.followLeader(leader.progress(), rateFactor));
         }
+    }
+
+    /** Makes exactly the builds of {@code buildIds} wait for those of the replicas. One thread at a time may call it. */
+    public void setDeferredBuilds(Set<Long> buildIds) {
+        builds.forEach((buildId, build) -> build.setDeferred(buildIds.contains(buildId)));
     }
 
     public BuildSpeed getSpeed() {

@@ -12,6 +12,7 @@ import io.quorate.migration.MigrationEntry;
 import io.quorate.migration.MigrationPlan;
 import io.quorate.migration.Stage;
 import io.quorate.migration.StoredMigrations;
+import io.quorate.migration.cutover.BuildOrder;
 import io.quorate.migration.cutover.CutOverGuard;
 import io.quorate.migration.cutover.Decision;
 import io.quorate.migration.cutover.MigrationController;
@@ -53,7 +54,8 @@ final class MigrationDriver {
             LocalBuilds builds,
             Supplier<SqlEngine> engine,
             Runnable stepRequester,
-            LongPredicate isRewriteDelayed) {}
+            LongPredicate isRewriteDelayed,
+            Supplier<BuildOrder> buildOrder) {}
 
     private final Services services;
     private final long epoch;
@@ -68,13 +70,12 @@ final class MigrationDriver {
     private volatile @Nullable String waitReason;
     private volatile @Nullable PacedNumbering numbering;
 
-    MigrationDriver(
-            Services services, long epoch, Migration migration, LongSupplier roundNumbers, CutOverGuard cutOverGuard) {
+    MigrationDriver(Services services, long epoch, LongSupplier roundNumbers, CutOverGuard cutOverGuard) {
         this.cutOverGuard = cutOverGuard;
         this.services = services;
         this.epoch = epoch;
         controller = new MigrationController(
-                services.replica().getNodeId().name(), migration, roundNumbers, System.nanoTime());
+                services.replica().getNodeId().name(), services.buildOrder().get(), roundNumbers, System.nanoTime());
     }
 
     /** Returns the conflicts that held on the primary's data at the last check. */
@@ -90,6 +91,10 @@ final class MigrationDriver {
     /** Returns the progress of numbering the rows, if the migration needs that before it starts. */
     Optional<String> describeNumbering() {
         return Optional.ofNullable(numbering).map(PacedNumbering::describeProgress);
+    }
+
+    boolean isBuildDeferred() {
+        return controller.isPrimaryBuildDeferred();
     }
 
     void handleStepDown() {
@@ -148,7 +153,7 @@ final class MigrationDriver {
                 trackStep(commitEntry(new MigrationEntry.Control(migration.getId(), Controls.Action.COMPLETE, 0)));
             case Decision.Switchover(String target) -> {
                 LOG.info(
-                        "migration {}: switching over to {}, because this node is far behind a ready majority",
+                        "migration {}: switching over to {}, because its build is far ahead of this node's",
                         migration.getId(),
                         target);
                 trackStep(services.engine()

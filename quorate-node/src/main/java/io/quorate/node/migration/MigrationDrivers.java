@@ -3,12 +3,16 @@ package io.quorate.node.migration;
 import io.quorate.commit.CommitService;
 import io.quorate.migration.Migration;
 import io.quorate.migration.Migrations;
+import io.quorate.migration.Stage;
 import io.quorate.migration.cutover.CutOverGuard;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Keeps one driver for the first migration in each table's queue while this node is the primary. */
 final class MigrationDrivers {
@@ -27,6 +31,18 @@ final class MigrationDrivers {
     /** Thread-safe. */
     Optional<MigrationDriver> findDriver(Migration migration) {
         return Optional.ofNullable(driversByAttempt.get(migration.attemptIndex()));
+    }
+
+    /** Returns the builds of {@code migrations} that wait for those of the replicas. Runs on the migration thread. */
+    Set<Long> listDeferredBuildIds(Migrations migrations) {
+        return migrations.listUnfinished().stream()
+                .filter(migration -> findDriver(migration)
+                        .filter(MigrationDriver::isBuildDeferred)
+                        .isPresent())
+                .flatMap(migration -> migration.stage() instanceof Stage.Running running
+                        ? Stream.of(running.buildId())
+                        : Stream.empty())
+                .collect(Collectors.toSet());
     }
 
     /** Runs on the migration thread. {@code migrations} must have been read after {@code writableEpoch}. */
@@ -49,8 +65,7 @@ final class MigrationDrivers {
             driversByAttempt
                     .computeIfAbsent(
                             migration.attemptIndex(),
-                            _ -> new MigrationDriver(
-                                    services, epoch, migration, lastRoundNumber::incrementAndGet, cutOverGuard))
+                            _ -> new MigrationDriver(services, epoch, lastRoundNumber::incrementAndGet, cutOverGuard))
                     .advanceMigration(migration);
         }
     }

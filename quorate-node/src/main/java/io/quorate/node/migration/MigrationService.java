@@ -13,6 +13,7 @@ import io.quorate.migration.Migration;
 import io.quorate.migration.Migrations;
 import io.quorate.migration.Stage;
 import io.quorate.migration.StoredMigrations;
+import io.quorate.migration.cutover.BuildOrder;
 import io.quorate.migration.pacing.Pacer;
 import io.quorate.migration.worker.BuildWorker;
 import io.quorate.node.peer.PeerMessenger;
@@ -102,6 +103,7 @@ public final class MigrationService implements AutoCloseable {
         EntryCommitter committer = new EntryCommitter(group.commitService(), engine);
         MigrationPlanner planner = new MigrationPlanner(local.store(), migrations, reports, builds);
         MigrationSubmitter submitter = new MigrationSubmitter(migrations, planner, committer);
+        BuildOrder buildOrder = BuildOrder.parseName(System.getProperty(BuildOrder.PROPERTY, "all_nodes"));
         drivers = new MigrationDrivers(new MigrationDriver.Services(
                 group.replica(),
                 storedMigrations,
@@ -111,7 +113,8 @@ public final class MigrationService implements AutoCloseable {
                 builds,
                 engine,
                 scheduler::requestStep,
-                group.isRewriteDelayed()));
+                group.isRewriteDelayed(),
+                () -> local.store().getGroupVersion().isAtLeast(GroupVersion.V4) ? buildOrder : BuildOrder.ALL_NODES));
         RolloutFences fences = new RolloutFences(storedMigrations, committer, group.replica());
         MigrationDescriber describer =
                 new MigrationDescriber(group.name(), migrations, reports, drivers, planner, fences);
@@ -188,6 +191,7 @@ public final class MigrationService implements AutoCloseable {
         long epoch = group.commitService().getUnrestrictedEpoch();
         Migrations migrations = storedMigrations.getMigrations();
         drivers.advanceMigrations(epoch, migrations);
+        builds.setDeferredBuilds(drivers.listDeferredBuildIds(migrations));
         if (migrations.listUnfinished().stream()
                 .anyMatch(migration -> migration.controls().maxRowsPerSecond() > 0)) {
             reports.followLeaders();

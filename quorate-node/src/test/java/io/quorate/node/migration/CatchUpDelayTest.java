@@ -11,6 +11,7 @@ import io.quorate.migration.Migration;
 import io.quorate.migration.MigrationSpec;
 import io.quorate.migration.Stage;
 import io.quorate.migration.StoredMigrations;
+import io.quorate.migration.cutover.BuildOrder;
 import io.quorate.migration.cutover.CutOverGuard;
 import io.quorate.migration.pacing.Pacer;
 import io.quorate.migration.shadow.ShadowProgress;
@@ -84,9 +85,9 @@ class CatchUpDelayTest {
                             builds,
                             null,
                             endedSteps::release,
-                            _ -> false),
+                            _ -> false,
+                            () -> BuildOrder.ALL_NODES),
                     1,
-                    migration.get(),
                     () -> 1,
                     new CutOverGuard(List::of));
             driver.advanceMigration(migration.get());

@@ -13,6 +13,7 @@ import io.quorate.migration.MigrationEntry;
 import io.quorate.migration.MigrationPlan;
 import io.quorate.migration.MigrationSpec;
 import io.quorate.migration.StoredMigrations;
+import io.quorate.migration.cutover.BuildOrder;
 import io.quorate.migration.cutover.CutOverGuard;
 import io.quorate.migration.pacing.Pacer;
 import io.quorate.node.replica.Replica;
@@ -103,9 +104,17 @@ class MigrationStartTest {
             // Without a committer, any attempt to start or roll back throws.
             MigrationDriver driver = new MigrationDriver(
                     new MigrationDriver.Services(
-                            replica, stored, planner, null, null, builds, null, () -> {}, _ -> false),
+                            replica,
+                            stored,
+                            planner,
+                            null,
+                            null,
+                            builds,
+                            null,
+                            () -> {},
+                            _ -> false,
+                            () -> BuildOrder.ALL_NODES),
                     1,
-                    migration,
                     () -> 1,
                     new CutOverGuard(List::of));
 

@@ -32,6 +32,7 @@ final class Machine {
     boolean applyPaused;
     boolean applyQueueOverflowing;
     boolean warmingUp;
+    boolean refusesSwitchover;
 
     /** The duration of each build on this machine, or 0 for a random one. */
     long buildMillis;

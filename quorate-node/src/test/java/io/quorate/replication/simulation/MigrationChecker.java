@@ -2,8 +2,10 @@ package io.quorate.replication.simulation;
 
 import static io.quorate.replication.simulation.SafetyChecker.require;
 
+import io.quorate.migration.Migration;
 import io.quorate.replication.Member;
 import io.quorate.replication.NodeId;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -16,6 +18,7 @@ final class MigrationChecker {
     private final Map<Long, TableLayout> layoutsByIndex = new HashMap<>();
     private final Map<Long, String> outcomesByBuildId = new HashMap<>();
     private final Map<Long, Set<NodeId>> completeNodesByBuildId = new HashMap<>();
+    private final Map<Long, Long> startNanosByAttempt = new HashMap<>();
 
     MigrationChecker(SafetyChecker checker) {
         this.checker = checker;
@@ -27,6 +30,12 @@ final class MigrationChecker {
                 expected == null || expected.equals(tables.layout()),
                 "P3: nodes have different layouts at one index",
                 tables);
+    }
+
+    /** Returns the time since a primary first saw this attempt of {@code migration}. */
+    Duration measureElapsedTime(Migration migration, long nowNanos) {
+        return Duration.ofNanos(
+                nowNanos - startNanosByAttempt.computeIfAbsent(migration.attemptIndex(), _ -> nowNanos));
     }
 
     void recordCompleteBuild(long buildId, NodeId node) {

@@ -1,5 +1,6 @@
 package io.quorate.replication.simulation;
 
+import io.quorate.migration.cutover.BuildOrder;
 import io.quorate.replication.Role;
 import io.quorate.replication.TrustState;
 import java.util.ArrayList;
@@ -29,6 +30,8 @@ final class RandomRun {
         group.encodesMessages = scheduler.drawChance(0.1);
         group.retainedEntryCount = scheduler.drawElement(List.of(0, 10, 100_000));
         group.minRetainedEntryCount = seed % 3 == 0 ? group.retainedEntryCount : 3;
+        List<BuildOrder> orders = List.of(BuildOrder.values());
+        group.buildOrder = orders.get(Math.floorMod(seed / 30, orders.size()));
         group.network.latencyMicros = scheduler.drawElement(List.of(100, 1000, 10_000));
         group.machines.forEach(machine -> machine.syncMicros = 100 * scheduler.drawLogUniform(300));
     }

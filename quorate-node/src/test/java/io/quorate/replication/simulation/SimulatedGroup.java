@@ -1,5 +1,6 @@
 package io.quorate.replication.simulation;
 
+import io.quorate.migration.cutover.BuildOrder;
 import io.quorate.replication.Member;
 import io.quorate.replication.NodeId;
 import io.quorate.replication.OperationResult;
@@ -42,6 +43,7 @@ final class SimulatedGroup {
     long retainedEntryCount = 100_000;
     long minRetainedEntryCount = 100_000;
     double buildFailureProbability;
+    BuildOrder buildOrder = BuildOrder.ALL_NODES;
     boolean encodesMessages = true;
     /** What the next primary must apply before it serves. */
     final Queue<byte[]> requiredPayloads = new ArrayDeque<>();

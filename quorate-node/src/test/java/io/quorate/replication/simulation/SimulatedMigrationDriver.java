@@ -106,13 +106,19 @@ final class SimulatedMigrationDriver {
             process.store.restartBuild();
         }
         if (machine.getDiskFault() == Machine.DiskFault.NONE
-                && (!migration.controls().paused() || process.store.isBlocked())) {
+                && (!(migration.controls().paused() || isBuildDeferred(migration)) || process.store.isBlocked())) {
             process.store.flush();
             machine.build = machine.build.advance(STEP_INTERVAL_MILLIS);
         }
         if (machine.build.isComplete(machine.build.buildId())) {
             group.migrationChecker.recordCompleteBuild(machine.build.buildId(), machine.id);
         }
+    }
+
+    private boolean isBuildDeferred(Migration migration) {
+        MigrationController controller =
+                controllers.get(new ControllerKey(process.roleState.epoch(), migration.attemptIndex()));
+        return process.roleState.role() == Role.PRIMARY && controller != null && controller.isPrimaryBuildDeferred();
     }
 
     private void sendReport(TableLayout layout) {
@@ -147,9 +153,10 @@ final class SimulatedMigrationDriver {
         long nowNanos = 1000 * group.scheduler.getNowMicros();
         MigrationController controller = controllers.computeIfAbsent(
                 new ControllerKey(epoch, migration.attemptIndex()),
-                _ -> new MigrationController(machine.id.name(), migration, () -> ++roundCount, nowNanos));
+                _ -> new MigrationController(machine.id.name(), group.buildOrder, () -> ++roundCount, nowNanos));
+        Duration elapsedTime = group.migrationChecker.measureElapsedTime(migration, nowNanos);
         Decision decision = controller
-                .decideNextStep(new MigrationController.Observation(migration, states, false, Duration.ZERO), nowNanos)
+                .decideNextStep(new MigrationController.Observation(migration, states, false, elapsedTime), nowNanos)
                 .orElse(null);
         if (decision == null) {
             return;
@@ -167,6 +174,7 @@ final class SimulatedMigrationDriver {
             case Decision.Reconfirm(long number) ->
                 voters.forEach(voter -> sendMessage(voter.id(), driver -> driver.lastRound = new Round(epoch, number)));
             case Decision.Rollback(ErrorCode _, String reason) -> rollBack(migration, reason);
+            case Decision.Switchover(String target) when group.getMachine(new NodeId(target)).refusesSwitchover -> {}
             case Decision.Switchover(String target) ->
                 process.protocol.requestSwitchover(epoch, new NodeId(target), _ -> {});
             case Decision.CutOver(List<String> leftOutNodes) -> {

@@ -6,9 +6,7 @@ import io.quorate.base.ErrorCode;
 import io.quorate.base.Majority;
 import io.quorate.migration.Controls;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.LongSupplier;
@@ -23,12 +21,6 @@ import org.jspecify.annotations.Nullable;
  * Time only decides how long to wait for the other voters.
  */
 public final class CutOverDecider {
-    static final Duration MIN_GRACE_PERIOD = Duration.ofSeconds(2);
-    /** The grace period of a node without an estimate, as in a build that takes only milliseconds. */
-    static final Duration UNESTIMATED_GRACE_PERIOD = Duration.ofMillis(100);
-
-    /** A node with less apply lag reaches the cut-over entry together with the others. */
-    static final Duration MIN_COUNTED_APPLY_LAG = Duration.ofMillis(100);
     /**
      * A switchover closes client connections, so the primary must both be and stay this far behind a ready majority.
      */
@@ -51,13 +43,14 @@ public final class CutOverDecider {
     /** At peak load a healthy primary needs about twice as long as the replicas. */
     private static final int TOLERATED_PRIMARY_DELAY_FACTOR = 2;
 
-    private static final int GRACE_PERIOD_DIVISOR = 20;
+    /** Failed builds are awaited for this part of the elapsed time. */
+    private static final int FAILURE_TIMEOUT_DIVISOR = 20;
 
     private record Round(long number, long startNanos) {}
 
     private final String primaryNode;
     private final LongSupplier roundNumbers;
-    private final Duration maxGracePeriod;
+    private final GracePeriod gracePeriod;
     private OptionalLong majorityReadyNanos = OptionalLong.empty();
     private OptionalLong silentVoterRequiredNanos = OptionalLong.empty();
     private OptionalLong primaryFarBehindNanos = OptionalLong.empty();
@@ -68,7 +61,7 @@ public final class CutOverDecider {
     /** A sum, because a build with a persistent I/O error leaves the phase FAILED at each repetition. */
     private Duration majorityFailureTime = Duration.ZERO;
 
-    private final List<String> switchoverTargets = new ArrayList<>();
+    private final SwitchoverTargets switchoverTargets = new SwitchoverTargets();
     private Duration inheritedTime = Duration.ZERO;
     private @Nullable Round round;
 
@@ -77,7 +70,7 @@ public final class CutOverDecider {
 
     /** {@code roundNumbers} gives increasing positive numbers; all deciders of one epoch share it. */
     public CutOverDecider(String primaryNode, LongSupplier roundNumbers, Duration maxGracePeriod) {
-        this.maxGracePeriod = maxGracePeriod;
+        gracePeriod = new GracePeriod(maxGracePeriod);
         this.primaryNode = primaryNode;
         this.roundNumbers = roundNumbers;
     }
@@ -141,12 +134,12 @@ public final class CutOverDecider {
             primaryBusyNanos = OptionalLong.empty();
         }
         Duration waitedTime = Duration.ofNanos(nowNanos - majorityReadyNanos.orElseThrow());
-        Duration gracePeriod = computeGracePeriod(elapsedTime);
         boolean staysBehind = trackPrimaryDelay(primary, nowNanos);
         if (!primary.isReady()) {
-            return decideForUnreadyPrimary(primary, rotateByTime(ready, nowNanos), staysBehind);
+            return decideForUnreadyPrimary(primary, ready, staysBehind, nowNanos);
         }
-        List<String> awaited = listNodes(voters, voter -> needsGrace(voter, gracePeriod, waitedTime));
+        List<String> awaited =
+                listNodes(voters, voter -> gracePeriod.awaitsVoter(voter, elapsedTime, waitedTime, nowNanos));
         return awaited.isEmpty() ? null : new Decision.Wait("grace period for " + String.join(", ", awaited));
     }
 
@@ -168,14 +161,14 @@ public final class CutOverDecider {
             return null;
         }
         if (hasMajorityFailed) {
-            return majorityFailureTime.compareTo(elapsedTime.dividedBy(GRACE_PERIOD_DIVISOR)) >= 0
+            return majorityFailureTime.compareTo(elapsedTime.dividedBy(FAILURE_TIMEOUT_DIVISOR)) >= 0
                     ? new Decision.Rollback(ErrorCode.STORAGE_ERROR, describeFailures(failed))
                     : new Decision.Wait(describeFailures(failed) + "; the migration rolls back unless they recover");
         }
         long startNanos = controls.allowsCutOver() ? silentVoterRequiredNanos.orElse(nowNanos) : nowNanos;
         silentVoterRequiredNanos = OptionalLong.of(startNanos);
         Duration timeout =
-                Collections.max(List.of(MIN_SILENT_VOTER_TIMEOUT, elapsedTime.dividedBy(GRACE_PERIOD_DIVISOR)));
+                Collections.max(List.of(MIN_SILENT_VOTER_TIMEOUT, elapsedTime.dividedBy(FAILURE_TIMEOUT_DIVISOR)));
         String reason = describeFailures(failed) + ", and there is no report from " + String.join(", ", silent);
         return nowNanos - startNanos >= timeout.toNanos()
                 ? new Decision.Rollback(ErrorCode.STORAGE_ERROR, reason)
@@ -211,46 +204,15 @@ public final class CutOverDecider {
         return isRunning ? OptionalLong.of(startNanos.orElse(nowNanos)) : OptionalLong.empty();
     }
 
-    /**
-     * Varies which of several equal targets comes first. A target that accepts a switchover can still fail its promotion,
-     * as on a slow log disk, and the decider of the next epoch does not know that.
-     */
-    private static List<VoterState> rotateByTime(List<VoterState> voters, long nowNanos) {
-        List<VoterState> rotated = new ArrayList<>(voters);
-        Collections.rotate(rotated, Math.floorMod(nowNanos, 1_000_000) * voters.size() / 1_000_000);
-        return rotated;
-    }
-
-    private Decision decideForUnreadyPrimary(VoterState primary, List<VoterState> ready, boolean staysBehind) {
+    private Decision decideForUnreadyPrimary(
+            VoterState primary, List<VoterState> ready, boolean staysBehind, long nowNanos) {
         if (!primary.isFailed() && !staysBehind) {
             return new Decision.Wait("a majority is %s, but the primary %s is not"
                     .formatted(
                             ready.stream().allMatch(VoterState::isReady) ? "ready" : "ready or blocked", primaryNode));
         }
         majorityReadyNanos = OptionalLong.empty();
-        // This node is still the primary, so the earlier targets have refused, as a drained node does.
-        String target = Collections.min(
-                        ready,
-                        Comparator.comparingInt((VoterState voter) -> switchoverTargets.indexOf(voter.node()))
-                                .thenComparing(VoterState::applyLag))
-                .node();
-        switchoverTargets.remove(target);
-        switchoverTargets.add(target);
-        return new Decision.Switchover(target);
-    }
-
-    /** A node reaches the cut-over entry only after its apply lag, and continues its build until then. */
-    private static boolean needsGrace(VoterState voter, Duration gracePeriod, Duration waitedTime) {
-        if (voter.report() == null || voter.isReady() || voter.isFailed()) {
-            return false;
-        }
-        Duration applyLag = voter.applyLag().compareTo(MIN_COUNTED_APPLY_LAG) < 0 ? Duration.ZERO : voter.applyLag();
-        Duration remainingTime = voter.getRemainingTime();
-        if (remainingTime == null) {
-            return applyLag.isZero() && waitedTime.compareTo(UNESTIMATED_GRACE_PERIOD) < 0;
-        }
-        Duration requiredWait = remainingTime.minus(applyLag);
-        return !requiredWait.isNegative() && waitedTime.plus(requiredWait).compareTo(gracePeriod) <= 0;
+        return new Decision.Switchover(switchoverTargets.chooseTarget(ready, nowNanos));
     }
 
     private Decision reconfirmMajority(List<VoterState> voters, long nowNanos) {
@@ -269,11 +231,6 @@ public final class CutOverDecider {
         }
         round = new Round(roundNumbers.getAsLong(), nowNanos);
         return new Decision.Reconfirm(round.number());
-    }
-
-    private Duration computeGracePeriod(Duration elapsedTime) {
-        Duration proportional = Collections.max(List.of(MIN_GRACE_PERIOD, elapsedTime.dividedBy(GRACE_PERIOD_DIVISOR)));
-        return Collections.min(List.of(proportional, maxGracePeriod));
     }
 
     private static boolean isMajority(int count, List<VoterState> voters) {

@@ -30,7 +30,10 @@ public final class MigrationController {
     /** Bounds the share of time for which failed cut-over attempts hold the table's writes. */
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
 
-    /** Bounds the delay that a lagging replica causes, however long the migration has run. */
+    /** A build that is younger when a primary first sees it has had no other primary. */
+    private static final Duration MAX_NEW_BUILD_AGE = Duration.ofSeconds(1);
+
+    /** Bounds the delay that a slow replica causes, however long the migration has run. */
     private static final Duration MAX_GRACE_PERIOD = Duration.ofMinutes(1);
 
     /** A node replacement moves the primary before it removes the old one, and must get that far before a move back. */
@@ -49,7 +52,10 @@ public final class MigrationController {
 
     private final String primaryNode;
     private final CutOverDecider decider;
+    private final BuildOrder buildOrder;
     private final long earliestSwitchoverNanos;
+    private boolean isFirstPrimary;
+    private @Nullable BuildOrderPlanner orderPlanner;
     private @Nullable Decision runningStep;
     private long nextStepNanos;
     private long nextConflictCheckNanos;
@@ -58,7 +64,8 @@ public final class MigrationController {
     private OptionalLong submissionNanos = OptionalLong.empty();
 
     /** {@code roundNumbers} gives increasing positive numbers; all controllers of one epoch share it. */
-    public MigrationController(String primaryNode, Migration migration, LongSupplier roundNumbers, long nowNanos) {
+    public MigrationController(String primaryNode, BuildOrder buildOrder, LongSupplier roundNumbers, long nowNanos) {
+        this.buildOrder = buildOrder;
         this.primaryNode = primaryNode;
         decider = new CutOverDecider(primaryNode, roundNumbers, MAX_GRACE_PERIOD);
         earliestSwitchoverNanos = nowNanos + MIN_TIME_BEFORE_SWITCHOVER.toNanos();
@@ -75,6 +82,8 @@ public final class MigrationController {
         if (submissionNanos.isEmpty()) {
             submissionNanos = OptionalLong.of(nowNanos - NANOSECONDS.convert(observation.elapsedTime()));
             decider.setInheritedTime(observation.elapsedTime());
+            isFirstPrimary = !(observation.migration().stage() instanceof Stage.Running)
+                    || observation.elapsedTime().compareTo(MAX_NEW_BUILD_AGE) < 0;
         }
         if (runningStep != null || nowNanos - nextStepNanos < 0) {
             return Optional.empty();
@@ -91,6 +100,11 @@ public final class MigrationController {
             hasRetriedBuilds = true;
         }
         runningStep = null;
+    }
+
+    /** Returns whether the primary's own build must start no task, because the replicas build first. */
+    public boolean isPrimaryBuildDeferred() {
+        return orderPlanner != null && orderPlanner.isPrimaryBuildDeferred();
     }
 
     public void onConflictsFound(List<Conflict> found) {
@@ -150,6 +164,10 @@ public final class MigrationController {
 
     private Decision chooseBuildStep(Observation observation, long nowNanos) {
         Migration migration = observation.migration();
+        if (orderPlanner == null) {
+            orderPlanner = new BuildOrderPlanner(primaryNode, buildOrder, isFirstPrimary, nowNanos);
+        }
+        orderPlanner.recordReports(observation.voters(), migration.controls(), nowNanos);
         boolean waitOnConflict = migration.spec().waitOnConflict();
         if (!conflicts.isEmpty() && !waitOnConflict) {
             return new Decision.Rollback(conflicts.getFirst().code(), describeConflict(conflicts.getFirst()));
@@ -167,11 +185,15 @@ public final class MigrationController {
         if (nowNanos - earliestSwitchoverNanos < 0 && needsSwitchover(observation.voters())) {
             return new Decision.Wait("a majority is ready, but the new primary " + primaryNode + " is not");
         }
-        Decision decision = decider.decideNextStep(
-                observation.voters(),
-                migration.controls(),
-                Duration.ofNanos(nowNanos - submissionNanos.orElseThrow()),
-                nowNanos);
+        Duration elapsedTime = Duration.ofNanos(nowNanos - submissionNanos.orElseThrow());
+        Optional<String> earlyTarget = nowNanos - earliestSwitchoverNanos < 0
+                ? Optional.empty()
+                : orderPlanner.chooseSwitchoverTarget(
+                        observation.voters(), migration.controls(), elapsedTime, nowNanos);
+        if (earlyTarget.isPresent()) {
+            return new Decision.Switchover(earlyTarget.get());
+        }
+        Decision decision = decider.decideNextStep(observation.voters(), migration.controls(), elapsedTime, nowNanos);
         // The rollback after that wait would discard the other builds, although the cause of a failure may have passed.
         boolean shouldRetry = !hasRetriedBuilds
                 && migration.controls().allowsCutOver()

@@ -19,6 +19,10 @@ public record ShadowProgress(
         int conflictCount,
         @Nullable String failure) {
 
+    public ShadowProgress withWaitReason(String reason) {
+        return new ShadowProgress(phase, copiedRowCount, estimatedRowCount, fraction, reason, conflictCount, failure);
+    }
+
     public long getRemainingRowCount() {
         return Math.max(0, estimatedRowCount - copiedRowCount);
     }

@@ -59,8 +59,11 @@ class CutOverDeciderTest {
         "1,50,0,true",
         "1,0,5,true",
         "1,1500,2000,false",
-        "200,9000,0,true",
-        "200,11000,0,false",
+        "200,10000,1000,true",
+        "200,12000,1000,false",
+        "40,19000,0,true",
+        "40,19000,900,true",
+        "40,21000,0,false",
         "9000,59000,0,true",
         "9000,61000,0,false"
     })
@@ -81,6 +84,18 @@ class CutOverDeciderTest {
 
         assertThat(decideAfter(0)).isEqualTo(new Decision.Wait("grace period for n4"));
         assertThat(decideAfter(100)).isEqualTo(new Decision.Reconfirm(1));
+    }
+
+    @Test
+    void keepsWaitingForACurrentNodeThroughOneLateReport() {
+        reportReady(0, "n1", "n2", "n3");
+        report("n4", Phase.MERGE, Duration.ofSeconds(10), 0, Duration.ZERO);
+        assertThat(decideAfter(40_000)).isEqualTo(new Decision.Wait("grace period for n4"));
+
+        expireReport("n4");
+
+        assertThat(decideAfter(999)).isEqualTo(new Decision.Wait("grace period for n4"));
+        assertThat(decideAfter(1)).isEqualTo(new Decision.Reconfirm(1));
     }
 
     @Test

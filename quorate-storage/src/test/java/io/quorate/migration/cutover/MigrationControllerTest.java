@@ -57,14 +57,14 @@ class MigrationControllerTest {
         MigrationController.Observation observation = new MigrationController.Observation(
                 migration, List.of(createVoter("n1", ShadowProgress.Phase.READY, 0)), false, Duration.ZERO);
 
-        assertThat(new MigrationController("n1", migration, () -> 1, 0).decideNextStep(observation, 0))
+        assertThat(new MigrationController("n1", BuildOrder.ALL_NODES, () -> 1, 0).decideNextStep(observation, 0))
                 .contains(new Decision.Requeue());
     }
 
     @Test
     void retriesFailedBuildsOnceBeforeItDiscardsTheOthers() {
         Migration migration = createMigration(null, false);
-        MigrationController controller = new MigrationController("n1", migration, () -> 1, 0);
+        MigrationController controller = new MigrationController("n1", BuildOrder.ALL_NODES, () -> 1, 0);
         List<VoterState> voters = List.of(
                 createVoter("n1", ShadowProgress.Phase.READY, 0),
                 createVoter("n2", ShadowProgress.Phase.FAILED, 0),
@@ -83,7 +83,7 @@ class MigrationControllerTest {
     @CsvSource({"0, 24", "24, 24"})
     void replacesASlowPrimaryDespiteAJumpOrOffsetOfItsClock(long initialHours, long laterHours) {
         Migration migration = createMigration(null, false);
-        MigrationController controller = new MigrationController("n1", migration, () -> 1, 0);
+        MigrationController controller = new MigrationController("n1", BuildOrder.ALL_NODES, () -> 1, 0);
         VoterState primary = createVoter("n1", ShadowProgress.Phase.MERGE, 10);
         List<VoterState> voters = List.of(
                 primary,
@@ -102,7 +102,7 @@ class MigrationControllerTest {
     @Test
     void keepsANewPrimaryWithAFailedBuildForTwoSeconds() {
         Migration migration = createMigration(null, false);
-        MigrationController controller = new MigrationController("n1", migration, () -> 1, 0);
+        MigrationController controller = new MigrationController("n1", BuildOrder.ALL_NODES, () -> 1, 0);
         List<VoterState> voters = List.of(
                 createVoter("n1", ShadowProgress.Phase.FAILED, 0),
                 createVoter("n2", ShadowProgress.Phase.READY, 0),
@@ -115,7 +115,7 @@ class MigrationControllerTest {
     }
 
     private static Decision decideFirstStep(Migration migration, List<VoterState> voters) {
-        return new MigrationController("n1", migration, () -> 1, 0)
+        return new MigrationController("n1", BuildOrder.ALL_NODES, () -> 1, 0)
                 .decideNextStep(new MigrationController.Observation(migration, voters, false, Duration.ofHours(10)), 0)
                 .orElseThrow();
     }
