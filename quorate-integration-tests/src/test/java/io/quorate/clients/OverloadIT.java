@@ -253,6 +253,37 @@ class OverloadIT {
         }
     }
 
+    /** The buffered rows of all stalled scans would together exceed the memory that statements share. */
+    @ParameterizedTest
+    @EnumSource
+    void servesRangesAndProcessListWhileManyScansOfSmallRowsAreStalled(ClientTarget target) throws Exception {
+        int clientCount = 90;
+        int port = target.getAddress(CLUSTER).port();
+        String password = CLUSTER.getCluster().getCredentials().adminPassword();
+        Packet query = TestPackets.createQuery("SELECT REPEAT('x', 4000) FROM items");
+        List<SocketClient> stalledClients = new ArrayList<>();
+        try (Connection other = target.connectAsAdmin(CLUSTER, "")) {
+            executeSql(
+                    other, "INSERT INTO items VALUES " + joinTerms(5000, ",", "(#)"), "SET max_execution_time = 20000");
+            while (stalledClients.size() < clientCount) {
+                stalledClients.add(new SocketClient(port, Credentials.ADMIN_USER, password, ClientTarget.DATABASE));
+                stalledClients.getLast().sendBytes(TestPackets.encodePacket(query.payload()));
+                for (int rowCount : List.of(50, 100)) {
+                    assertThat(queryLong(other, "SELECT id, REPEAT('y', 4000) FROM items LIMIT " + rowCount))
+                            .isZero();
+                }
+            }
+            assertThat(queryLong(
+                            other,
+                            "SELECT COUNT(*) FROM information_schema.PROCESSLIST WHERE INFO LIKE 'SELECT REPEAT%'"))
+                    .isEqualTo(clientCount);
+        } finally {
+            for (SocketClient client : stalledClients) {
+                client.close();
+            }
+        }
+    }
+
     /** One unread row of each client would together exceed the node's heap. */
     @ParameterizedTest
     @EnumSource
