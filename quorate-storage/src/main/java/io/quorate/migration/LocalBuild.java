@@ -28,9 +28,6 @@ final class LocalBuild {
             0,
             null);
 
-    /** A shorter wait at a cut-over costs less than staging writes, during which the node cannot become primary. */
-    private static final Duration MAX_APPLY_BLOCK = Duration.ofSeconds(1);
-
     private static final Duration ESTIMATE_LIFETIME = Duration.ofSeconds(5);
 
     private record CachedEstimate(BuildEstimate estimate, Deadline expiry) {}
@@ -175,7 +172,8 @@ final class LocalBuild {
         return !awaitsSnapshot
                 && !report.isFailed()
                 && (findBuilder().filter(current -> !current.isDiskSpaceLow()).isEmpty()
-                        || System.nanoTime() - cutOverNanos >= MAX_APPLY_BLOCK.toNanos());
+                        || ApplyBlockLimit.isExceeded(
+                                Duration.ofNanos(System.nanoTime() - cutOverNanos), report.remainingTime()));
     }
 
     /** Returns the index of the committed cut-over that waits for this build, or 0. Thread-safe. */
