@@ -59,6 +59,7 @@ public final class ClusterFixture
     private ByteSize nodeMemory;
     private int binlogRetentionHours = ClusterConfig.DEFAULT_BINLOG_RETENTION_HOURS;
     private List<SeededDefect> defects = List.of();
+    private List<String> jvmOptions = List.of();
     private boolean sharedByClass;
     private PortReservation ports;
     private LocalCluster cluster;
@@ -90,6 +91,12 @@ public final class ClusterFixture
 
     public ClusterFixture withBinlogRetentionHours(int hours) {
         binlogRetentionHours = hours;
+        return this;
+    }
+
+    /** The options do not apply together with {@link #withDefects}. */
+    public ClusterFixture withJvmOptions(String... options) {
+        jvmOptions = List.of(options);
         return this;
     }
 
@@ -292,7 +299,7 @@ public final class ClusterFixture
         cluster = LocalCluster.open(
                 directory,
                 defects.isEmpty()
-                        ? LaunchOptions.forTemporaryCluster()
+                        ? new LaunchOptions(true, false, LaunchOptions.forTemporaryCluster().classPath(), jvmOptions)
                         : SeededDefect.createLaunchOptions(defects, directory));
         Runtime.getRuntime().addShutdownHook(shutdownHook);
     }

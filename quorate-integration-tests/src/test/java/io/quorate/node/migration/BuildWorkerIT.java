@@ -32,7 +32,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 class BuildWorkerIT {
     @RegisterExtension
     static final ClusterFixture CLUSTER =
-            new ClusterFixture(1).withNodesPerGroup(1).withNodeMemory(ByteSize.parse("1GiB"));
+            new ClusterFixture(1).withNodesPerGroup(1).withNodeMemory(ByteSize.parse("1GiB")).withJvmOptions("-Dquorate.worker.min.table.mib=64");
 
     private static final int ROW_COUNT = 80_000;
     private static final int ROWS_PER_INSERT = 1000;

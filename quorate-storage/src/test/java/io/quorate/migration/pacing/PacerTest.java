@@ -2,56 +2,118 @@ package io.quorate.migration.pacing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorate.platform.IoBudget;
 import java.time.Instant;
+import java.util.Random;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Drives a primary's and a replica's pacer in simulated time. */
+/** Drives a primary's and a replica's pacer in simulated time, with one write each millisecond. */
 class PacerTest {
     private static final long MILLISECOND = 1_000_000;
+    private static final int WORKER_COUNT = 8;
 
-    private boolean hasSpareTime;
-    private final Pacer primary = new Pacer(8, () -> false, this::getWallTime);
-    private final Pacer replica = new Pacer(8, () -> hasSpareTime, this::getWallTime);
-    private long nowNanos = System.nanoTime();
+    private final Pacer primary = new Pacer(WORKER_COUNT, IoBudget.UNLIMITED, this::getWallTime);
+    private final Pacer replica = new Pacer(WORKER_COUNT, IoBudget.UNLIMITED, this::getWallTime);
+    private final long startNanos = System.nanoTime();
+    private long nowNanos = startNanos;
 
     @Test
-    void usesEveryWorkerWhileLatencyStaysAtItsBaseline() {
-        simulateCommits(primary, 20, false);
-        simulateCommits(primary, 20, true);
+    void startsAtTheFloorAndUsesEveryWorkerWhileLatencyStaysAtItsBaseline() {
+        simulateCommits(primary, 10_000, () -> 20, false);
+        assertThat(getBudget(replica)).isEqualTo(Pacer.MIN_BUDGET);
 
-        assertThat(replica.getBudget()).isEqualTo(8);
+        simulateCommits(primary, 10_000, () -> 20, true);
+
+        assertThat(getBudget(replica)).isEqualTo(WORKER_COUNT);
         assertThat(replica.getThrottleReason()).isNull();
     }
 
     @Test
-    void slowsEveryNodeToTheFloorWhenWriteLatencyRises() {
-        simulateCommits(primary, 20, false);
-        simulateCommits(primary, 40, true);
+    void usesEveryWorkerAtOnceOnAnIdleNodeUnlessItsRequestsAreSlow() {
+        assertThat(getBudget(replica)).isEqualTo(WORKER_COUNT);
 
-        assertThat(primary.getBudget()).isEqualTo(1);
-        assertThat(replica.getBudget()).isEqualTo(1);
+        nowNanos += 100 * MILLISECOND;
+        replica.acceptWriteReading(new LatencyReading(MILLISECOND, 1, 0));
+        replica.chargeWork(0, nowNanos);
+
+        assertThat(getBudget(replica)).isEqualTo(Pacer.MIN_BUDGET);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {30, 60})
+    void slowsEveryNodeToTheFloorWhenWriteLatencyRises(long latencyMillis) {
+        simulateCommits(primary, 10_000, () -> 20, false);
+        simulateCommits(primary, 10_000, () -> 20, true);
+        simulateCommits(primary, 1000, () -> latencyMillis, true);
+
+        assertThat(getBudget(primary)).isEqualTo(Pacer.MIN_BUDGET);
+        assertThat(getBudget(replica)).isEqualTo(Pacer.MIN_BUDGET);
         assertThat(replica.getThrottleReason()).startsWith("write_latency(p99>26.");
+    }
+
+    /** Stalls of 30 ms delay a share of the writes that reaches 1% at a budget of {@code limitingBudget}. */
+    @ParameterizedTest
+    @ValueSource(doubles = {1.5, 3, 6})
+    void keepsSlowWritesBelowOnePercentAndUsesTheRoomThatLeaves(double limitingBudget) {
+        Random random = new Random(1);
+        int[] remainingStallMillis = {0};
+        int[] slowWriteCount = {0};
+        double[] budgetSum = {0};
+        int writeCount = 55_000;
+        simulateCommits(primary, 10_000, () -> 5, false);
+
+        simulateCommits(
+                primary,
+                writeCount,
+                () -> {
+                    budgetSum[0] += getBudget(replica);
+                    if (random.nextDouble() < 0.01 / 30 * Math.pow(getBudget(replica) / limitingBudget, 2)) {
+                        remainingStallMillis[0] = 30;
+                    }
+                    boolean isSlow = remainingStallMillis[0]-- > 0;
+                    slowWriteCount[0] += isSlow ? 1 : 0;
+                    return isSlow ? 20 : 5;
+                },
+                true);
+
+        assertThat(slowWriteCount[0]).isLessThan(writeCount / 100);
+        assertThat(budgetSum[0] / writeCount).isGreaterThan(limitingBudget / 2);
+    }
+
+    @Test
+    void growsAgainOnlyOnceAStallIsOffsetByFastWrites() {
+        simulateCommits(primary, 10_000, () -> 20, false);
+        simulateCommits(primary, 1000, () -> 100, true);
+
+        simulateCommits(primary, 9000, () -> 20, true);
+        assertThat(getBudget(replica)).isEqualTo(Pacer.MIN_BUDGET);
+
+        simulateCommits(primary, 8000, () -> 20, true);
+        assertThat(getBudget(replica)).isEqualTo(WORKER_COUNT);
     }
 
     @Test
     void keepsTheLimitAfterPromotion() {
-        simulateCommits(primary, 20, false);
-        simulateCommits(primary, 40, true);
-        simulateCommits(replica, 20, true);
+        simulateCommits(primary, 10_000, () -> 20, false);
+        simulateCommits(primary, 1000, () -> 20, true);
 
-        assertThat(replica.getBudget()).isEqualTo(8);
+        simulateCommits(replica, 10_000, () -> 20, true);
+
+        assertThat(getBudget(replica)).isEqualTo(WORKER_COUNT);
     }
 
-    @ParameterizedTest
-    @CsvSource({"30, 2", "60, 1"})
-    void keepsHigherFloorWithSpareTimeUnlessOverloaded(long latencyMillis, double expectedBudget) {
-        hasSpareTime = true;
-        simulateCommits(primary, 20, false);
-        simulateCommits(primary, latencyMillis, true);
+    @Test
+    void startsALaterBuildAtTheFloorAgain() {
+        simulateCommits(primary, 10_000, () -> 20, false);
+        simulateCommits(primary, 10_000, () -> 20, true);
+        simulateCommits(primary, 20_000, () -> 20, false);
 
-        assertThat(replica.getBudget()).isEqualTo(expectedBudget);
+        simulateCommits(primary, 1, () -> 20, true);
+
+        assertThat(getBudget(replica)).isLessThan(1.1 * Pacer.MIN_BUDGET);
     }
 
     @Test
@@ -69,29 +131,34 @@ class PacerTest {
 
     @Test
     void adoptsALatencyThatPersistsWhileTheBuildsPause() {
-        simulateCommits(primary, 20, false);
-        for (int seconds = 0; seconds < 200; seconds += 10) {
-            simulateCommits(primary, 40, true);
-        }
+        simulateCommits(primary, 10_000, () -> 20, false);
 
-        assertThat(replica.getBudget()).isEqualTo(8);
+        simulateCommits(primary, 200_000, () -> 40, true);
+
+        assertThat(getBudget(replica)).isEqualTo(WORKER_COUNT);
+    }
+
+    private double getBudget(Pacer pacer) {
+        return pacer.getBudget(nowNanos);
     }
 
     private Instant getWallTime() {
-        return Instant.parse("2027-01-01T00:00:00Z").plusNanos(nowNanos);
+        return Instant.parse("2027-01-01T00:00:00Z").plusNanos(nowNanos - startNanos);
     }
 
-    private void simulateCommits(Pacer committer, long latencyMillis, boolean isBuilding) {
-        for (int step = 0; step < 10_000; step++) {
+    private void simulateCommits(Pacer committer, int writeCount, LongSupplier latencyMillis, boolean isBuilding) {
+        for (int step = 0; step < writeCount; step++) {
             nowNanos += MILLISECOND;
-            committer.recordWriteLatency(latencyMillis * MILLISECOND, nowNanos);
+            primary.recordAppliedEntries(1, nowNanos);
+            replica.recordAppliedEntries(1, nowNanos);
+            committer.recordWriteLatency(latencyMillis.getAsLong() * MILLISECOND, nowNanos);
             if (isBuilding) {
                 committer.pollWriteReading(nowNanos).ifPresent(reading -> {
                     primary.acceptWriteReading(reading);
                     replica.acceptWriteReading(reading);
                 });
-                primary.chargeWork(MILLISECOND, nowNanos);
-                replica.chargeWork(MILLISECOND, nowNanos);
+                primary.chargeWork(0, nowNanos);
+                replica.chargeWork(0, nowNanos);
             }
         }
     }

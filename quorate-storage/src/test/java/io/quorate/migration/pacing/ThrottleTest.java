@@ -1,5 +1,6 @@
 package io.quorate.migration.pacing;
 
+import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.migration.sort.SortedRun;
@@ -42,6 +43,8 @@ class ThrottleTest {
 
     @Test
     void delaysWorkerThatExceedsItsBudget() {
+        pacer.recordAppliedEntries(1000, nowNanos);
+        pacer.acceptWriteReading(new LatencyReading(MILLISECOND, 1, 1));
         try (Throttle.WorkMeter meter = throttle.startTask()) {
             nowNanos += 1000 * MILLISECOND;
             processorNanos += 30 * MILLISECOND;
@@ -50,6 +53,29 @@ class ThrottleTest {
 
         // At half a processor the work takes 60 ms, of which the limiter's burst covers 20.
         assertThat(pacer.chargeWork(0, nowNanos)).isBetween(38 * MILLISECOND, 40 * MILLISECOND);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"40, 40", "5, 75", "0, 0"})
+    void startsWorkerTasksAtTheRateOfTheBudget(long firstMillis, long secondMillis) {
+        throttle.setWorkerUsable(true);
+        long workerNanos = 0;
+        int taskCount = 0;
+        for (int millis = 0; millis < 8000; millis++) {
+            nowNanos += MILLISECOND;
+            pacer.recordAppliedEntries(30, nowNanos);
+            pacer.acceptWriteReading(new LatencyReading(MILLISECOND, 1, 1));
+            if (throttle.canStartTask()) {
+                try (Throttle.WorkMeter meter = throttle.startAdmittedTask()) {
+                    long taskNanos = (taskCount++ % 2 == 0 ? firstMillis : secondMillis) * MILLISECOND;
+                    meter.recordWorkerTime(taskNanos);
+                    workerNanos += taskNanos;
+                }
+            }
+        }
+
+        assertThat(workerNanos / MILLISECOND).isCloseTo(firstMillis == 0 ? 0 : 4000, within(150L));
+        assertThat(taskCount).isGreaterThan(firstMillis == 0 ? 7999 : 95);
     }
 
     @ParameterizedTest
