@@ -299,7 +299,8 @@ public final class ClusterFixture
         cluster = LocalCluster.open(
                 directory,
                 defects.isEmpty()
-                        ? new LaunchOptions(true, false, LaunchOptions.forTemporaryCluster().classPath(), jvmOptions)
+                        ? new LaunchOptions(
+                                true, false, LaunchOptions.forTemporaryCluster().classPath(), jvmOptions)
                         : SeededDefect.createLaunchOptions(defects, directory));
         Runtime.getRuntime().addShutdownHook(shutdownHook);
     }

@@ -285,7 +285,9 @@ public final class Node implements AutoCloseable {
         resources.register(disk).start();
         HealthMetrics.registerGauges(registry, options.config(), health);
         resources.register(health).start(network.getEventLoop(), options.memoryProfile(), engine);
-        resources.register(DiskScheduling.startTask(ioScheduler, options.memoryProfile(), registry));
+        resources
+                .register(new DiskScheduling(ioScheduler, store, migrations::hasUnfinishedMigration))
+                .start(options.memoryProfile(), registry);
         resources.register(checks).startTasks(migrations::isBuildRunning);
         resources.register(PeriodicTask.start(
                 "move keyspaces", KEYSPACE_MOVE_INTERVAL, new KeyspaceMover(store, applyLoop)::runRound));

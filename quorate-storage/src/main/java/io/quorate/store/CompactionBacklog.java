@@ -34,6 +34,21 @@ public record CompactionBacklog(long pendingBytes, int level0FileCount, long lev
         return new CompactionBacklog(pendingBytes, level0FileCount, level0CompactionBytes);
     }
 
+    /** Returns only the {@link #level0FileCount}, which is cheap to read. */
+    static int countLevel0Files(Database database) {
+        int maxFileCount = 0;
+        for (Keyspace keyspace : database.getKeyspaces().listColumnFamilies()) {
+            if (keyspace.tryRetain()) {
+                try {
+                    maxFileCount = Math.max(maxFileCount, keyspace.countLevel0Files());
+                } finally {
+                    keyspace.release();
+                }
+            }
+        }
+        return maxFileCount;
+    }
+
     /** Unlike the column family's metadata, the property creates no Java object for each file. */
     private static long measureFirstTwoLevels(Keyspace keyspace) {
         return NONEMPTY_LEVEL

@@ -2,6 +2,7 @@ package io.quorate.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.quorate.platform.CompactionPacer;
 import io.quorate.store.payload.StoreException;
 import io.quorate.store.sst.FlushedFiles;
 import java.util.List;
@@ -18,6 +19,7 @@ import org.rocksdb.Env;
 import org.rocksdb.HyperClockCache;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
+import org.rocksdb.RateLimiter;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileManager;
@@ -49,6 +51,13 @@ final class RocksOptions implements AutoCloseable {
 
     private static final long READ_REQUEST_BYTES = 256 << 10;
 
+    /** At the lowest rate, each period allows about one request. */
+    private static final long RATE_PERIOD_MICROS = 4000;
+
+    /** Flushes have priority over compactions in it. */
+    private final RateLimiter fileWriteLimiter =
+            new RateLimiter(CompactionPacer.UNLIMITED_BYTES_PER_SECOND, RATE_PERIOD_MICROS);
+
     private final BloomFilter bloomFilter = new BloomFilter(10);
     private final WriteOptions writeOptions =
             new WriteOptions().setDisableWAL(true).setMemtableInsertHintPerBatch(true);
@@ -58,6 +67,7 @@ final class RocksOptions implements AutoCloseable {
     private final DBOptions databaseOptions;
     private final ColumnFamilyOptions keyspaceOptions;
     private final ColumnFamilyOptions filteredKeyspaceOptions;
+    private long takenFileBytes;
 
     RocksOptions(StoreOptions options, Cache cache, int tableFileCount) {
         this.cache = cache;
@@ -65,6 +75,7 @@ final class RocksOptions implements AutoCloseable {
         databaseOptions = createDatabaseOptions(options)
                 .setMaxOpenFiles(tableFileCount < MIN_FILE_COUNT_FOR_LAZY_OPEN ? -1 : MAX_OPEN_FILE_COUNT)
                 .setWriteBufferManager(writeBufferManager)
+                .setRateLimiter(fileWriteLimiter)
                 .setSstFileManager(fileManager);
         keyspaceOptions = createKeyspaceOptions(options).setTableFormatConfig(createTableConfig());
         // About 8 bits for each row of 200 bytes.
@@ -199,6 +210,18 @@ final class RocksOptions implements AutoCloseable {
         return fileManager.getTotalSize();
     }
 
+    /** Limits the writes of flushes and compactions. */
+    void setFileWriteRate(long bytesPerSecond) {
+        fileWriteLimiter.setBytesPerSecond(bytesPerSecond);
+    }
+
+    /** Returns the bytes that flushes and compactions have written since the previous call. */
+    long takeFileBytes() {
+        long previousBytes = takenFileBytes;
+        takenFileBytes = fileWriteLimiter.getTotalBytesThrough();
+        return takenFileBytes - previousBytes;
+    }
+
     WriteOptions getWriteOptions() {
         return writeOptions;
     }
@@ -210,6 +233,7 @@ final class RocksOptions implements AutoCloseable {
         databaseOptions.close();
         writeBufferManager.close();
         fileManager.close();
+        fileWriteLimiter.close();
         writeOptions.close();
         bloomFilter.close();
     }

@@ -38,6 +38,7 @@ public final class Store implements AutoCloseable {
     private final TableFileStall tableFileStall = new TableFileStall();
     private final ImportTargets importTargets = new ImportTargets();
     private final UniqueKeyFilters keyFilters = new UniqueKeyFilters(this);
+    private final BulkWriteLimiter bulkWriteLimiter = new BulkWriteLimiter();
     private final Applier applier;
     private final AtomicBoolean closed = new AtomicBoolean();
     private volatile Generation generation;
@@ -460,6 +461,15 @@ public final class Store implements AutoCloseable {
     /** Returns the {@link CaptureHook#reserveReplyDelay} of a table, or 0 if it has no hook. */
     public long reserveReplyDelay(long tableId) {
         return generation.tables().reserveReplyDelay(tableId);
+    }
+
+    /** Returns the nanoseconds for which the compaction backlog delays the reply to a commit of {@code byteCount} bytes. */
+    public long reserveBulkWriteDelay(int byteCount) {
+        return bulkWriteLimiter.reserveReplyDelay(byteCount, System.nanoTime());
+    }
+
+    BulkWriteLimiter getBulkWriteLimiter() {
+        return bulkWriteLimiter;
     }
 
     /** Returns the {@link CaptureHook#createReplyBarrier} of a table, or null if it has no hook. */

@@ -31,8 +31,10 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 /** Each test rewrites a table that is large enough for a worker process, and disturbs that process. */
 class BuildWorkerIT {
     @RegisterExtension
-    static final ClusterFixture CLUSTER =
-            new ClusterFixture(1).withNodesPerGroup(1).withNodeMemory(ByteSize.parse("1GiB")).withJvmOptions("-Dquorate.worker.min.table.mib=64");
+    static final ClusterFixture CLUSTER = new ClusterFixture(1)
+            .withNodesPerGroup(1)
+            .withNodeMemory(ByteSize.parse("1GiB"))
+            .withJvmOptions("-Dquorate.worker.min.table.mib=64");
 
     private static final int ROW_COUNT = 80_000;
     private static final int ROWS_PER_INSERT = 1000;

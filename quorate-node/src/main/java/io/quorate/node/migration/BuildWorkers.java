@@ -1,10 +1,10 @@
 package io.quorate.node.migration;
 
-import io.quorate.migration.pacing.Pacer;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.quorate.cluster.local.JvmOptions;
+import io.quorate.migration.pacing.Pacer;
 import io.quorate.migration.shadow.WorkerMain;
 import io.quorate.migration.worker.BuildWorker;
 import io.quorate.migration.worker.WorkerSettings;

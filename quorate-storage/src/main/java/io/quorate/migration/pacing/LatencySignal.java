@@ -16,7 +16,6 @@ final class LatencySignal {
     static final long WINDOW_NANOS = SECONDS.toNanos(2);
     private static final int BASELINE_WINDOW_COUNT = 4;
 
-
     private static final long OVERLOAD_MARGIN_NANOS = Duration.ofMillis(8).toNanos();
 
     private final long minLimitNanos;
@@ -29,7 +28,7 @@ final class LatencySignal {
     private long overloadCount;
 
     LatencySignal(long minLimitNanos, double toleratedRatio) {
-this.toleratedRatio = toleratedRatio;
+        this.toleratedRatio = toleratedRatio;
         this.minLimitNanos = minLimitNanos;
         limitNanos = minLimitNanos;
     }

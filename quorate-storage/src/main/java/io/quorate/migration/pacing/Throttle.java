@@ -243,7 +243,8 @@ public final class Throttle {
         return canUseWorker
                 ? pacer.chargeWork(0, nowNanos) == 0
                         && runningTaskCount <= WORKER_TASKS_PER_PROCESSOR * pacer.getBudget(nowNanos)
-                : runningTaskCount <= Math.min(pacer.getWorkerCount(), NODE_TASKS_PER_PROCESSOR * pacer.getBudget(nowNanos));
+                : runningTaskCount
+                        <= Math.min(pacer.getWorkerCount(), NODE_TASKS_PER_PROCESSOR * pacer.getBudget(nowNanos));
     }
 
     /**

@@ -12,6 +12,7 @@ import io.quorate.platform.Directories;
 import io.quorate.platform.Threads;
 import io.quorate.store.ApplyExecutor;
 import io.quorate.store.Batch;
+import io.quorate.store.CompactionDeferral;
 import io.quorate.store.Keyspace;
 import io.quorate.store.KeyspaceName;
 import io.quorate.store.Store;
@@ -360,7 +361,8 @@ public final class ShadowBuilder implements AutoCloseable {
         Attempt resumed = attempt;
         Attempt current = resumed == null ? startAttempt() : resumed;
         Capture capture = current.capture();
-        try (TaskManifest manifest = openManifest(capture.getState());
+        try (CompactionDeferral _ = current.keyspaces().deferCompactions(environment.store(), environment.layout());
+                TaskManifest manifest = openManifest(capture.getState());
                 WorkerPool workers = environment.throttle().createWorkerPool()) {
             CompletableFuture<Boolean> stateFlush = workers.submit(() -> makeStateDurable(capture));
             Recovery recovery = restoreTasks(manifest, capture, environment::callOnApplyThread);

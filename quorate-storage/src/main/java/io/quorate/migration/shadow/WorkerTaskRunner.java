@@ -56,7 +56,7 @@ final class WorkerTaskRunner implements TaskRunner {
 
             @Override
             public TaskResult acceptResult(byte[] result, long processorNanos) {
-meter.recordWorkerTime(processorNanos);
+                meter.recordWorkerTime(processorNanos);
                 return TaskResult.decode(task.getInput().task().number(), result, buildDirectory);
             }
 

@@ -1,7 +1,7 @@
 package io.quorate.migration.pacing;
 
-import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import io.quorate.migration.sort.SortedRun;
 import io.quorate.platform.FileAccess;
