@@ -53,6 +53,7 @@ Each file records one design decision: the problem, the options with their figur
 - [Tables larger than memory](large-tables.md)
 - [Large transactions and false promotions](large-transactions.md)
 - [A left-out node that keeps applying](left-out-node.md)
+- [Which nodes build when](build-order.md)
 - [The lineage of a group](lineage.md)
 - [The load generator](load-generator.md)
 - [Reading committed entries later](log-history.md)

@@ -25,7 +25,7 @@ bounded in each pause and continues after a restart, but the node serves current
   difference causes a snapshot.
 - **The safe view is the default.** `Store.openReadView` stays at the version before the cut-over, and only builds ask for the latest one. After a
   restart that version is gone, and an empty one with its index keeps the node below its read barrier.
-- **One second of waiting first.** A new primary that replays a cut-over needs its resumed build for a moment. With staged writes it would have to
+- **A short wait first,** at that time of one second. A new primary that replays a cut-over needs its resumed build for a moment. With staged writes it would have to
   step down.
 - **No replay for a build with staged writes.** Its manifest can be ahead of the flushed index, and it would wait for a commit index. The only
   survivor of a group would never get one, because it cannot be promoted. Found by reading.
@@ -43,4 +43,18 @@ Thread CPU time on one store with the small profile and 1 million rows of 200 by
 
 The first version made those reads on the apply thread. In the main job with 1.5 million rows at 8,000 writes/s, a replica that returned after the cut-over
 merged 371,000 entries in 5.2 s with that version, and 328,000 in 4.2 s with this one. Those are single runs on a host with a load average above 60, and show
-no difference. A table larger than memory was not measured.
+no difference. A table larger than memory was not measured then.
+
+## Why a cold node needed 50 s
+
+In [run F](time-breakdown.md) a replica finished its build 6.4 s after the cut-over, and then merged 2.25 million entries for 44 s.
+
+- **The merge chases the writes.** Those ahead of its frontier are staged too. With `w` new entries and `r` merged ones a second, a wait of `t` ends at about `t * exp(w / r)`.
+- **Each entry costs a cold read,** about 35 µs of processor time. The first guess was that eight readers wait for the disk. The samples show one or two of them doing so, and three waiting for a core.
+- **Stale reads took the cores.** Worker threads, which serve reads that lookups cannot, used 2 cores on that node, and the merge at nice 10 got 0.5.
+
+Reads see the same state whether apply is blocked or stages, and a replay needs no reads. So apply now stays blocked while the build is expected to end within 30 s of the cut-over.
+That decision is first taken after 3 s, because the estimate restarts when pacing ends.
+
+A longer absence still pays for the merge. The reads could be avoided by looking each key up among the staged writes, so that the checksum covers only those. That
+gives up the comparison with the built entries, and was not built.

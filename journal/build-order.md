@@ -1,0 +1,55 @@
+# Which nodes build when
+
+## Problem
+
+On separate machines the primary was ready last, a majority once waited 72 s for it, and a replica that was left out lagged by 25 s and refused
+reads ([runs C to F](time-breakdown.md)). The plan was "replicas first, then switch over".
+
+## What the main job allows
+
+| Rule of the benchmark | Consequence |
+|---|---|
+| No promotion in the run without faults; it counts every new epoch | An order with a routine switchover is never valid. |
+| Only the 2 s after the primary's death are exempt | A switchover closes about 1,200 direct connections, whose [handshakes take over a second](failover-tail.md). The limit is a p99.9 of 100 ms. |
+| Apply lag p99 of at most 1 s, until 60 s after the cut-over | A left-out node serves the state before the cut-over. So every replica that serves reads must be ready within about a second of it. |
+
+The last rule also excludes leaving the former primary out. Waiting for it doubles the time instead, because it begins when the others end.
+
+**Wrong guess.** The design assumed that a migration needs three ready nodes. A valid one needs every healthy node, so the slowest of them does set the pace, and the order
+can only make them end together.
+
+## Decisions
+
+**A failover promotes the most advanced build.** A primary builds slowest, so this evens out the ends. In runs C and F the new primary was
+the node with the lowest id, and was ready 22 and 34 s after two replicas.
+
+- The progress only breaks ties between nodes with the same readiness, log and backlog. A ready node with a shorter log would first copy the tail, and fence a second epoch.
+- A node freezes the value while it probes. Two probers could otherwise see different values and nominate two nodes.
+- It takes the five spare bits of the readiness byte, which are 0 below group version 4.
+
+**The cut-over waits for a replica that is current,** with less than 1 s of apply lag, for up to half of the elapsed time and 60 s. A dead or lagging one still gets 5% or 2 s.
+The left-out replicas of runs E and F that finished needed 13 s after 94, and 6 s after 114. One late report or estimate used to end the wait; a node now keeps it for 1 s.
+
+| Rejected | Why |
+|---|---|
+| A left-out node serves the old layout with current rows | Later writes are in the new layout, and many conversions have no inverse. |
+| It serves the new layout from its source and the staged writes | It lacks the new indexes, and the table is not verified. |
+| The awaited node drops its pacing | It still serves reads, which have a limit of 25 ms. In run F an unpaced merge phase took 11.6 s, and a paced one on another replica 13.7 s. |
+
+**Every node builds, by default.** `-Dquorate.build.order` selects the other two, for tables of a million rows or more without a row limit or a postponement.
+
+| Order | The primary | Switchover |
+|---|---|---|
+| `all_nodes` | Builds | Only if it is far behind a ready majority |
+| `early_switchover` | Builds | To the first ready replica, unless the primary is nearly ready |
+| `replicas_first` | Builds only once the replicas can form no ready majority, one has conflicts, or three switchovers were refused | To the first ready replica |
+
+The order needs no replicated state, unlike in the plan: only the primary acts on it. Only the first primary of a build defers it, so failed promotions cannot keep every node from building.
+`replicas_first` weakens P4 where the replicas are a bare majority: if one of them dies late, the primary begins from nothing.
+
+A primary that postpones only its merge phase was not built. Without a switchover it must run that phase under the same load later.
+
+## Tests
+
+`BuildOrderScenarioTest` runs each order in the simulator, and the random runs use all three. `CutOverDeciderTest` asserted that a replica without lag gets 5%;
+it now asserts that bound for a lagging replica, and the new one for a current replica.
