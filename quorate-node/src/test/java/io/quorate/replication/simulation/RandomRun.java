@@ -34,6 +34,12 @@ final class RandomRun {
         group.buildOrder = orders.get(Math.floorMod(seed / 30, orders.size()));
         group.network.latencyMicros = scheduler.drawElement(List.of(100, 1000, 10_000));
         group.machines.forEach(machine -> machine.syncMicros = 100 * scheduler.drawLogUniform(300));
+        if (seed % 7 == 6) {
+            for (Machine machine : members) {
+                machine.process.health.readMicros = scheduler.drawElement(List.of(200, 20_000));
+                machine.process.health.start();
+            }
+        }
     }
 
     /** Runs {@code seed} and returns counts of what it exercised. */

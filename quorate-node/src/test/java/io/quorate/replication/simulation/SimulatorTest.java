@@ -41,7 +41,7 @@ class SimulatorTest {
                         "disks with lost state",
                         "undetectable rollbacks"))
                 .allSatisfy(name -> assertThat(coverage.get(name)).isGreaterThan(SEED_COUNT / 10));
-        assertThat(coverage).containsKeys("uses of trust-disk", "rejected writes");
+        assertThat(coverage).containsKeys("uses of trust-disk", "rejected writes", "handovers of slow primaries");
     }
 
     @Test

@@ -1,6 +1,5 @@
 package io.quorate.replication.protocol;
 
-import io.quorate.replication.message.Message.Probe;
 import io.quorate.replication.LogPosition;
 import io.quorate.replication.NodeId;
 import io.quorate.replication.Role;
@@ -9,6 +8,7 @@ import io.quorate.replication.TrustState;
 import io.quorate.replication.message.Envelope;
 import io.quorate.replication.message.Message.Fence;
 import io.quorate.replication.message.Message.FenceReply;
+import io.quorate.replication.message.Message.Probe;
 import io.quorate.replication.message.Message.TailReply;
 import io.quorate.replication.message.Message.TailRequest;
 import io.quorate.replication.message.NodeReport;

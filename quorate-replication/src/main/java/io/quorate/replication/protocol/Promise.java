@@ -1,10 +1,10 @@
 package io.quorate.replication.protocol;
 
-import io.quorate.replication.message.Message.Probe;
 import io.quorate.replication.LogEntry;
 import io.quorate.replication.LogPosition;
 import io.quorate.replication.NodeId;
 import io.quorate.replication.message.Message.FenceReply;
+import io.quorate.replication.message.Message.Probe;
 import io.quorate.replication.message.Message.TailReply;
 import io.quorate.replication.message.Message.TailRequest;
 import java.util.List;
