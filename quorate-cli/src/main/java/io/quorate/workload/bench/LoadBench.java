@@ -127,6 +127,7 @@ public final class LoadBench {
     public static Result measureLoad(
             TargetGroup group, BenchSettings settings, Duration stepLength, @Nullable RequestKind raised) {
         try (TableWorkload workload = settings.loadTable(group.getEndpoints())) {
+            CompactionWait.waitForCompactions(group, settings);
             LoadBench bench = new LoadBench(group, settings, workload, stepLength);
             Optional<Long> initialEpoch = group.findAdmin().map(GroupAdmin::readEpoch);
             if (raised == null) {

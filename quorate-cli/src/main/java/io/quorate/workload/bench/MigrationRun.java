@@ -106,10 +106,11 @@ public final class MigrationRun {
                 TableWorkload workload = Tasks.callBeforeDeadline(
                                 "load", settings.deadline(), () -> settings.loadTable(group.getEndpoints()))
                         .orElse(null)) {
-            return workload == null
-                    ? Optional.empty()
-                    : Optional.of(
-                            new MigrationRun(group, settings, plan, workload, controlLength).runMigration(() -> {}));
+            if (workload == null) {
+                return Optional.empty();
+            }
+            CompactionWait.waitForCompactions(group, settings);
+            return Optional.of(new MigrationRun(group, settings, plan, workload, controlLength).runMigration(() -> {}));
         }
     }
 
