@@ -15,6 +15,8 @@ import java.lang.invoke.MethodHandle;
 enum SystemCall {
     OPENAT(257, 56),
     CLOSE(3, 57),
+    READ(0, 63),
+    EXIT(60, 93),
     STATX(332, 291),
     PREAD64(17, 67),
     EVENTFD2(290, 19),
@@ -29,7 +31,7 @@ enum SystemCall {
     static final int ENOSYS = 38;
 
     static final boolean IS_AARCH64 = "aarch64".equals(System.getProperty("os.arch"));
-    private static final boolean IS_SUPPORTED = "Linux".equals(System.getProperty("os.name"))
+    static final boolean IS_SUPPORTED = "Linux".equals(System.getProperty("os.name"))
             && (IS_AARCH64 || "amd64".equals(System.getProperty("os.arch")));
 
     private static final class Downcall {
@@ -64,15 +66,18 @@ enum SystemCall {
         this.aarch64Number = aarch64Number;
     }
 
+    long getNumber() {
+        return IS_AARCH64 ? aarch64Number : amd64Number;
+    }
+
     /** Returns the result, or the negated errno, which is ENOSYS on other platforms. Unused arguments are 0. */
     long invoke(long first, long second, long third, long fourth, long fifth) {
         if (!IS_SUPPORTED) {
             return -ENOSYS;
         }
         MemorySegment errno = Downcall.ERRNO.get();
-        long number = IS_AARCH64 ? aarch64Number : amd64Number;
         try {
-            long result = (long) Downcall.HANDLE.invokeExact(errno, number, first, second, third, fourth, fifth);
+            long result = (long) Downcall.HANDLE.invokeExact(errno, getNumber(), first, second, third, fourth, fifth);
             return result == -1 ? -errno.get(JAVA_INT, 0) : result;
         } catch (Throwable e) {
             throw new IllegalStateException("cannot call " + this, e);

@@ -6,6 +6,7 @@ import io.quorate.cli.recovery.AddNodeCommand;
 import io.quorate.cli.recovery.RemoveNodeCommand;
 import io.quorate.cli.recovery.ReplaceNodeCommand;
 import io.quorate.cluster.ClusterConfig;
+import io.quorate.cluster.MemoryProfile;
 import io.quorate.cluster.NodeConfig;
 import io.quorate.cluster.NodeMemory;
 import io.quorate.cluster.admin.Empty;
@@ -13,6 +14,7 @@ import io.quorate.cluster.admin.NodeApi;
 import io.quorate.cluster.security.Credentials;
 import io.quorate.node.Node;
 import io.quorate.node.NodeOptions;
+import io.quorate.platform.AddressSpaceHolder;
 import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -47,6 +49,9 @@ public final class NodeCommand {
 
         @Override
         protected AutoCloseable startServer(ClusterConfig cluster, Credentials credentials, NodeConfig node) {
+            if (cluster.memoryProfile() == MemoryProfile.STANDARD) {
+                var _ = AddressSpaceHolder.startProcess();
+            }
             return Node.start(new NodeOptions(
                     node,
                     cluster,
