@@ -52,8 +52,9 @@ class AddressSpaceHolderTest {
         }
         holderId = new DataInputStream(connection.getInputStream()).readLong();
         assertThat(holderId).isPositive();
-        waitUntil("the holder's main thread has exited", () -> readStatus(getHolderDirectory())
-                .contains("State:\tZ"));
+        waitUntil(
+                "the holder's main thread has exited",
+                () -> readStatus(getHolderDirectory()).contains("State:\tZ"));
     }
 
     @AfterEach
