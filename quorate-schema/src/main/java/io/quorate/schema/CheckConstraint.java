@@ -13,9 +13,6 @@ public record CheckConstraint(String name, StoredExpression condition, boolean e
 
     /** As in MySQL, a name that is derived from the table's name changes with it. */
     public CheckConstraint followRename(String oldTableName, String newTableName) {
-        String oldPrefix = getNamePrefix(oldTableName);
-        return name.startsWith(oldPrefix) && name.length() > oldPrefix.length()
-                ? withName(getNamePrefix(newTableName) + name.substring(oldPrefix.length()))
-                : this;
+        return withName(ConstraintNames.replacePrefix(name, getNamePrefix(oldTableName), getNamePrefix(newTableName)));
     }
 }

@@ -87,6 +87,11 @@ public record ColumnChange(Column source, Column target) {
         };
     }
 
+    /** Returns whether every value that fits keeps its bytes in an index. */
+    public boolean keepsKeys() {
+        return getKeyEffect() == KeyEffect.SAME_BYTES;
+    }
+
     KeyEffect getKeyEffect() {
         ColumnType from = source.type();
         ColumnType to = target.type();

@@ -19,6 +19,9 @@ public final class DefinitionCodec {
     /** Adds the version of each stored expression. It is written only for a table with one of group version 3. */
     private static final int VERSIONED_EXPRESSION_FORMAT_VERSION = 3;
 
+    /** Adds foreign keys and implicit indexes, at group version 4. It is written only for a table that has one. */
+    private static final int FOREIGN_KEY_FORMAT_VERSION = 4;
+
     private static final int NO_DEFAULT = 0;
     private static final int CONSTANT_DEFAULT = 1;
     private static final int CURRENT_TIMESTAMP_DEFAULT = 2;
@@ -50,6 +53,9 @@ public final class DefinitionCodec {
     }
 
     private static int selectFormatVersion(TableDefinition table) {
+        if (!table.foreignKeys().isEmpty() || table.indexes().stream().anyMatch(IndexDefinition::isImplicit)) {
+            return FOREIGN_KEY_FORMAT_VERSION;
+        }
         if (Stream.concat(
                         table.columns().stream().flatMap(column -> column.findExpression().stream()),
                         table.checks().stream().map(CheckConstraint::condition))
@@ -66,27 +72,54 @@ public final class DefinitionCodec {
         output.writeString(table.database());
         output.writeString(table.name());
         output.writeList(table.columns(), column -> writeColumn(column, version, output));
-        output.writeList(table.indexes(), index -> writeIndex(index, output));
+        output.writeList(table.indexes(), index -> writeIndex(index, version, output));
         output.writeVarInt(table.nextColumnId());
         output.writeVarInt(table.collation().getId());
         output.writeString(table.comment());
         if (version != FORMAT_VERSION) {
             output.writeList(table.checks(), check -> writeCheck(check, version, output));
         }
+        if (version >= FOREIGN_KEY_FORMAT_VERSION) {
+            output.writeList(table.foreignKeys(), key -> writeForeignKey(key, output));
+        }
     }
 
     public static TableDefinition readTable(ByteReader input) {
-        int version = input.checkFormatVersion("table definition", VERSIONED_EXPRESSION_FORMAT_VERSION);
+        int version = input.checkFormatVersion("table definition", FOREIGN_KEY_FORMAT_VERSION);
         return new TableDefinition(
                 input.readVarLong(),
                 input.readString(),
                 input.readString(),
                 input.readList(() -> readColumn(version, input)),
-                readIndexes(input),
+                readIndexes(version, input),
                 input.readVarInt(),
                 readCollation(input),
                 input.readString(),
-                version == FORMAT_VERSION ? List.of() : input.readList(() -> readCheck(version, input)));
+                version == FORMAT_VERSION ? List.of() : input.readList(() -> readCheck(version, input)),
+                version < FOREIGN_KEY_FORMAT_VERSION ? List.of() : input.readList(() -> readForeignKey(input)));
+    }
+
+    private static void writeForeignKey(ForeignKey key, ByteWriter output) {
+        output.writeString(key.name());
+        output.writeList(key.columnIds(), output::writeVarInt);
+        output.writeString(key.parent().database());
+        output.writeString(key.parent().table());
+        output.writeList(key.parent().columns(), output::writeString);
+        output.writeString(key.onDelete().name());
+        output.writeString(key.onUpdate().name());
+        output.writeString(key.matchOption());
+        output.writeBoolean(key.isWidened());
+    }
+
+    private static ForeignKey readForeignKey(ByteReader input) {
+        return new ForeignKey(
+                input.readString(),
+                input.readList(input::readVarInt),
+                new ForeignKey.Parent(input.readString(), input.readString(), input.readList(input::readString)),
+                ForeignKey.Action.valueOf(input.readString()),
+                ForeignKey.Action.valueOf(input.readString()),
+                input.readString(),
+                input.readBoolean());
     }
 
     private static void writeCheck(CheckConstraint check, int version, ByteWriter output) {
@@ -116,7 +149,7 @@ public final class DefinitionCodec {
                         : ConversionVersion.V2);
     }
 
-    private static void writeIndex(IndexDefinition index, ByteWriter output) {
+    private static void writeIndex(IndexDefinition index, int version, ByteWriter output) {
         output.writeVarLong(index.keyspaceId());
         output.writeString(index.name());
         output.writeBoolean(index.unique());
@@ -127,10 +160,14 @@ public final class DefinitionCodec {
         });
         output.writeBoolean(index.visible());
         output.writeString(index.comment());
+        if (version >= FOREIGN_KEY_FORMAT_VERSION) {
+            output.writeBoolean(index.isImplicit());
+        }
     }
 
-    private static List<IndexDefinition> readIndexes(ByteReader input) {
-        List<IndexDefinition> indexes = new ArrayList<>(input.readList(() -> readIndex(input)));
+    private static List<IndexDefinition> readIndexes(int version, ByteReader input) {
+        List<IndexDefinition> indexes = new ArrayList<>(input.readList(
+                () -> readIndex(input).withImplicit(version >= FOREIGN_KEY_FORMAT_VERSION && input.readBoolean())));
         if (!indexes.isEmpty()) {
             indexes.set(0, indexes.getFirst().withPrimary(true));
         }

@@ -1,5 +1,6 @@
 package io.quorate.schema;
 
+import java.util.Collections;
 import java.util.List;
 
 /**
@@ -9,6 +10,7 @@ import java.util.List;
  * @param visible whether statements may read it; writes maintain it and check its uniqueness in either case
  * @param isPrimary whether it holds the rows. As in InnoDB, that is the declared primary key, or else the first unique
  *     key on whole NOT NULL columns, or else the key on a {@link RowIdColumn}.
+ * @param isImplicit whether it was created for a foreign key. Any later index that starts with its columns replaces it.
  */
 public record IndexDefinition(
         long keyspaceId,
@@ -17,7 +19,8 @@ public record IndexDefinition(
         List<IndexPart> parts,
         boolean visible,
         String comment,
-        boolean isPrimary) {
+        boolean isPrimary,
+        boolean isImplicit) {
     public static final String PRIMARY_NAME = "PRIMARY";
 
     /** The keyspace id of an index that has yet to be created or built. */
@@ -30,7 +33,7 @@ public record IndexDefinition(
     /** Creates a declared primary key or a secondary index, depending on {@code name}. */
     public IndexDefinition(
             long keyspaceId, String name, boolean unique, List<IndexPart> parts, boolean visible, String comment) {
-        this(keyspaceId, name, unique, parts, visible, comment, name.equals(PRIMARY_NAME));
+        this(keyspaceId, name, unique, parts, visible, comment, name.equals(PRIMARY_NAME), false);
     }
 
     /** Creates a visible, ascending index over whole columns. */
@@ -64,22 +67,37 @@ public record IndexDefinition(
     }
 
     public IndexDefinition withKeyspaceId(long newKeyspaceId) {
-        return new IndexDefinition(newKeyspaceId, name, unique, parts, visible, comment, isPrimary);
+        return new IndexDefinition(newKeyspaceId, name, unique, parts, visible, comment, isPrimary, isImplicit);
     }
 
     public IndexDefinition withName(String newName) {
-        return new IndexDefinition(keyspaceId, newName, unique, parts, visible, comment, isPrimary);
+        return new IndexDefinition(keyspaceId, newName, unique, parts, visible, comment, isPrimary, isImplicit);
     }
 
     public IndexDefinition withParts(List<IndexPart> newParts) {
-        return new IndexDefinition(keyspaceId, name, unique, newParts, visible, comment, isPrimary);
+        return new IndexDefinition(keyspaceId, name, unique, newParts, visible, comment, isPrimary, isImplicit);
     }
 
     public IndexDefinition withVisible(boolean newVisible) {
-        return new IndexDefinition(keyspaceId, name, unique, parts, newVisible, comment, isPrimary);
+        return new IndexDefinition(keyspaceId, name, unique, parts, newVisible, comment, isPrimary, isImplicit);
     }
 
     public IndexDefinition withPrimary(boolean newPrimary) {
-        return new IndexDefinition(keyspaceId, name, unique, parts, visible, comment, newPrimary);
+        return new IndexDefinition(keyspaceId, name, unique, parts, visible, comment, newPrimary, isImplicit);
+    }
+
+    public IndexDefinition withImplicit(boolean newImplicit) {
+        return new IndexDefinition(keyspaceId, name, unique, parts, visible, comment, isPrimary, newImplicit);
+    }
+
+    /** Returns whether the first parts are the whole columns with {@code ids}, in that order. */
+    public boolean startsWithColumns(List<Integer> ids) {
+        return Collections.indexOfSubList(columnIds(), ids) == 0
+                && parts.stream().limit(ids.size()).noneMatch(IndexPart::isPrefix);
+    }
+
+    /** Returns whether this index is unique and has exactly the whole columns with {@code ids}, in that order. */
+    public boolean isUniqueKeyOf(List<Integer> ids) {
+        return unique && parts.size() == ids.size() && startsWithColumns(ids);
     }
 }

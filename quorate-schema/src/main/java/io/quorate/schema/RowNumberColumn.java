@@ -126,6 +126,9 @@ public final class RowNumberColumn {
         UnaryOperator<IndexPart> linkPart = part ->
                 part.columnId() == column.id() ? new IndexPart(id, part.prefixLength(), part.descending()) : part;
         return target.withColumns(columns)
+                .editForeignKeys(key -> key.withColumnIds(key.columnIds().stream()
+                        .map(each -> each == column.id() ? id : each)
+                        .toList()))
                 .withIndexes(target.indexes().stream()
                         .map(index -> index.withParts(
                                 index.parts().stream().map(linkPart).toList()))

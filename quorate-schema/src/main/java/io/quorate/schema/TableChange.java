@@ -104,6 +104,22 @@ public record TableChange(TableDefinition source, TableDefinition target) {
                 .toList();
     }
 
+    /** Returns the target's foreign keys that the source lacks. One statement cannot drop and add a name. */
+    public List<ForeignKey> listAddedForeignKeys() {
+        TableDefinition renamed = source.withName(target.database(), target.name());
+        return target.foreignKeys().stream()
+                .filter(key -> renamed.findForeignKey(key.name()).isEmpty())
+                .toList();
+    }
+
+    /** Returns the target's foreign keys whose names the table did not have in the target's database. */
+    public List<ForeignKey> listForeignKeysWithNewNames() {
+        return target.foreignKeys().stream()
+                .filter(key -> !source.database().equals(target.database())
+                        || source.findForeignKey(key.name()).isEmpty())
+                .toList();
+    }
+
     /** Returns whether the ids of a new hidden key would hold the values of a dropped column. */
     public boolean hidesDroppedKeyColumn() {
         return RowIdColumn.isIn(target)
@@ -236,6 +252,7 @@ public record TableChange(TableDefinition source, TableDefinition target) {
      */
     public TableDefinition planInverse() {
         // Stored rows can still hold fields of the columns that this change added, so their ids stay retired.
+        TableDefinition renamed = source.withName(target.database(), target.name());
         TableDefinition restored = new TableDefinition(
                 target.id(),
                 target.database(),
@@ -245,7 +262,8 @@ public record TableChange(TableDefinition source, TableDefinition target) {
                 target.nextColumnId(),
                 source.collation(),
                 source.comment(),
-                source.withName(target.database(), target.name()).checks());
+                renamed.checks(),
+                renamed.foreignKeys());
         return new TableChange(target, restored).planTarget(false);
     }
 

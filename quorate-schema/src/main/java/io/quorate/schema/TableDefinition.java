@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /**
  * The immutable layout of a table. Database and table names are case-sensitive; column and index names are not.
@@ -16,6 +17,7 @@ import java.util.function.Predicate;
  * @param nextColumnId above the id of every column that the table has ever had
  * @param collation the default for new columns
  * @param checks sorted by name, which is the order in which MySQL evaluates them
+ * @param foreignKeys sorted by name
  */
 public record TableDefinition(
         long id,
@@ -26,7 +28,8 @@ public record TableDefinition(
         int nextColumnId,
         Collation collation,
         String comment,
-        List<CheckConstraint> checks) {
+        List<CheckConstraint> checks,
+        List<ForeignKey> foreignKeys) {
 
     public TableDefinition {
         columns = List.copyOf(columns);
@@ -34,12 +37,15 @@ public record TableDefinition(
         checks = checks.stream()
                 .sorted(Comparator.comparing(CheckConstraint::name, String.CASE_INSENSITIVE_ORDER))
                 .toList();
+        foreignKeys = foreignKeys.stream()
+                .sorted(Comparator.comparing(ForeignKey::name, String.CASE_INSENSITIVE_ORDER))
+                .toList();
         if (indexes.isEmpty() || !indexes.getFirst().isPrimary()) {
             throw new IllegalArgumentException("the first index must be the primary key: table=" + name);
         }
     }
 
-    /** Creates a table without CHECK constraints. */
+    /** Creates a table without CHECK constraints and foreign keys. */
     public TableDefinition(
             long id,
             String database,
@@ -49,7 +55,7 @@ public record TableDefinition(
             int nextColumnId,
             Collation collation,
             String comment) {
-        this(id, database, name, columns, indexes, nextColumnId, collation, comment, List.of());
+        this(id, database, name, columns, indexes, nextColumnId, collation, comment, List.of(), List.of());
     }
 
     public String getQualifiedName() {
@@ -111,11 +117,12 @@ public record TableDefinition(
     }
 
     public TableDefinition withId(long newId) {
-        return new TableDefinition(newId, database, name, columns, indexes, nextColumnId, collation, comment, checks);
+        return new TableDefinition(
+                newId, database, name, columns, indexes, nextColumnId, collation, comment, checks, foreignKeys);
     }
 
     public TableDefinition withName(String newDatabase, String newName) {
-        return new TableDefinition(
+        TableDefinition renamed = new TableDefinition(
                 id,
                 newDatabase,
                 newName,
@@ -124,7 +131,9 @@ public record TableDefinition(
                 nextColumnId,
                 collation,
                 comment,
-                checks.stream().map(check -> check.followRename(name, newName)).toList());
+                checks.stream().map(check -> check.followRename(name, newName)).toList(),
+                foreignKeys.stream().map(key -> key.followRename(name, newName)).toList());
+        return renamed.followParent(this, renamed);
     }
 
     /** Returns this table with {@code newColumns}; {@code nextColumnId} never decreases. */
@@ -132,15 +141,40 @@ public record TableDefinition(
         int newNextColumnId =
                 newColumns.stream().mapToInt(column -> column.id() + 1).reduce(nextColumnId, Math::max);
         return new TableDefinition(
-                id, database, name, newColumns, indexes, newNextColumnId, collation, comment, checks);
+                id, database, name, newColumns, indexes, newNextColumnId, collation, comment, checks, foreignKeys);
     }
 
     public TableDefinition withChecks(List<CheckConstraint> newChecks) {
-        return new TableDefinition(id, database, name, columns, indexes, nextColumnId, collation, comment, newChecks);
+        return new TableDefinition(
+                id, database, name, columns, indexes, nextColumnId, collation, comment, newChecks, foreignKeys);
+    }
+
+    public TableDefinition withForeignKeys(List<ForeignKey> newKeys) {
+        return new TableDefinition(
+                id, database, name, columns, indexes, nextColumnId, collation, comment, checks, newKeys);
+    }
+
+    /** Returns this table with {@code edit} applied to each foreign key. */
+    public TableDefinition editForeignKeys(UnaryOperator<ForeignKey> edit) {
+        return foreignKeys.isEmpty()
+                ? this
+                : withForeignKeys(foreignKeys.stream().map(edit).toList());
+    }
+
+    /** Applies {@link ForeignKey#followParent} to each foreign key. */
+    public TableDefinition followParent(TableDefinition source, TableDefinition target) {
+        return editForeignKeys(key -> key.followParent(source, target));
+    }
+
+    public Optional<ForeignKey> findForeignKey(String keyName) {
+        return foreignKeys.stream()
+                .filter(key -> key.name().equalsIgnoreCase(keyName))
+                .findFirst();
     }
 
     public TableDefinition withIndexes(List<IndexDefinition> newIndexes) {
-        return new TableDefinition(id, database, name, columns, newIndexes, nextColumnId, collation, comment, checks);
+        return new TableDefinition(
+                id, database, name, columns, newIndexes, nextColumnId, collation, comment, checks, foreignKeys);
     }
 
     /**

@@ -37,7 +37,7 @@ class DefinitionCodecTest {
 
     @Test
     void refusesNewerFormatVersion() {
-        assertThatThrownBy(() -> DefinitionCodec.readTable(new ByteReader(new byte[] {4})))
-                .hasMessageContaining("format version=4, newest supported version=3");
+        assertThatThrownBy(() -> DefinitionCodec.readTable(new ByteReader(new byte[] {5})))
+                .hasMessageContaining("format version=5, newest supported version=4");
     }
 }

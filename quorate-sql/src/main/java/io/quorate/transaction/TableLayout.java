@@ -8,12 +8,14 @@ import io.quorate.schema.RowNumberColumn;
 import io.quorate.schema.TableDefinition;
 import io.quorate.schema.codec.KeyCodec;
 import io.quorate.schema.codec.RowCodec;
+import io.quorate.schema.value.ValueFormat;
 import io.quorate.store.ReadView;
 import io.quorate.store.catalog.Catalog;
 import io.quorate.store.payload.StoreException;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One version of a table with its codecs. An index number is a position in the definition's indexes. Immutable. */
@@ -22,6 +24,7 @@ public final class TableLayout {
 
     private final TableDefinition definition;
     private final long version;
+    private final long schemaVersion;
     private final RowCodec rowCodec;
     private final @Nullable RowCodec numberedRowCodec;
     private final boolean numbersRowIds;
@@ -36,6 +39,7 @@ public final class TableLayout {
         numberedRowCodec = RowNumberColumn.findIn(storedDefinition).isPresent() ? new RowCodec(storedDefinition) : null;
         numbersRowIds = RowNumberColumn.isForRowIds(storedDefinition);
         version = catalog.getLayoutVersion(definition.id());
+        schemaVersion = catalog.getSchemaVersion();
         rowCodec = new RowCodec(definition);
         keyCodecs = definition.indexes().stream()
                 .map(index -> new KeyCodec(definition, index))
@@ -60,6 +64,13 @@ public final class TableLayout {
 
     boolean isCurrent(Catalog catalog) {
         return catalog.getLayoutVersion(definition.id()) == version;
+    }
+
+    /** Returns whether a table with a foreign key to this one was created or changed after the catalog of this object. */
+    boolean hasNewerChild(Catalog catalog) {
+        return catalog.getSchemaVersion() != schemaVersion
+                && catalog.listChildren(definition).stream()
+                        .anyMatch(child -> catalog.getLayoutVersion(child.id()) > schemaVersion);
     }
 
     public RowCodec getRowCodec() {
@@ -186,7 +197,15 @@ public final class TableLayout {
         return keyCodecs[indexNumber].encodePrefix(values);
     }
 
-    boolean haveSameValues(int indexNumber, @Nullable Object[] first, @Nullable Object[] second) {
+    /** Returns the values that {@code row} has in an index, as error messages show them. */
+    public String describeKey(int indexNumber, @Nullable Object[] row) {
+        return Arrays.stream(columnPositions[indexNumber])
+                .mapToObj(position -> ValueFormat.describeValue(
+                        row[position], getColumn(position).type().scale()))
+                .collect(Collectors.joining("-"));
+    }
+
+    public boolean haveSameValues(int indexNumber, @Nullable Object[] first, @Nullable Object[] second) {
         for (int position : columnPositions[indexNumber]) {
             if (!Objects.equals(first[position], second[position])) {
                 return false;

@@ -40,9 +40,13 @@ public final class TableWrites {
     private @Nullable AutoIncrementCounter counter;
     private @Nullable RowLocker locker;
 
+    /** The layout in the plan of the running statement. */
+    private TableLayout plannedTable;
+
     TableWrites(Transaction transaction, TableLayout table, TableWriter writer, EpochState epochState, Store store) {
         this.transaction = transaction;
         this.table = table;
+        this.plannedTable = table;
         this.writer = writer;
         this.epochState = epochState;
         this.store = store;
@@ -211,7 +215,8 @@ public final class TableWrites {
         return uncommittedRows.scanIndex(table, indexNumber, new ScanRange(start, end, descending));
     }
 
-    void beginStatement(LockRequester requester) {
+    void beginStatement(TableLayout planned, LockRequester requester) {
+        plannedTable = planned;
         locker = new RowLocker(transaction, this, epochState, requester.control(), requester.rowLockTimeout());
     }
 
@@ -219,9 +224,10 @@ public final class TableWrites {
         locker = null;
     }
 
-    /** Returns whether the running statement has used a layout of the table that is no longer current. */
+    /** Returns whether the running statement has used a layout of the table that is no longer current, or may have missed a foreign key to it. */
     boolean hasUsedOutdatedLayout() {
-        return locker != null && !locker.table.isCurrent(store.getCatalog());
+        return locker != null
+                && (!locker.table.isCurrent(store.getCatalog()) || plannedTable.hasNewerChild(store.getCatalog()));
     }
 
     /**

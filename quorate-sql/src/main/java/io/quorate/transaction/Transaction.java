@@ -277,7 +277,7 @@ public final class Transaction {
         } else if (exclusive) {
             getGate().awaitWriteAccess(writes.writer, requester);
         }
-        writes.beginStatement(requester);
+        writes.beginStatement(table, requester);
         return writes;
     }
 

@@ -79,7 +79,12 @@ public final class TransactionManager {
     }
 
     public TableHold holdCommits(long tableId) {
-        return gate.holdTable(tableId, HoldKind.METADATA_CHANGE, null);
+        return holdCommits(tableId, null);
+    }
+
+    /** The table locks of {@code session} do not delay the hold. */
+    public TableHold holdCommits(long tableId, @Nullable LockOwner session) {
+        return gate.holdTable(tableId, HoldKind.METADATA_CHANGE, session);
     }
 
     /** Returns the lock for which a session waits and the connections that hold it, or null if it does not wait. */

@@ -4,6 +4,7 @@ import io.quorate.base.ByteReader;
 import io.quorate.base.ByteWriter;
 import io.quorate.base.ErrorCode;
 import io.quorate.schema.DefinitionCodec;
+import io.quorate.schema.ForeignKeyMode;
 import io.quorate.store.payload.StoreException;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -135,8 +136,10 @@ final class MigrationCodec {
         if (spec.revertedId() != null) {
             writer.writeString(spec.revertedId());
         }
-        // Before group version 4 the policy's code is 0, so this byte is a boolean.
-        writer.writeByte((spec.dataLossPolicy().getCode() << 1) | (spec.waitOnConflict() ? 1 : 0));
+        // Before group version 4 the mode's and the policy's codes are 0, so this byte is a boolean.
+        writer.writeByte((spec.foreignKeyMode().getCode() << 3)
+                | (spec.dataLossPolicy().getCode() << 1)
+                | (spec.waitOnConflict() ? 1 : 0));
     }
 
     static MigrationSpec readSpec(ByteReader reader) {
@@ -159,7 +162,8 @@ final class MigrationCodec {
                 zone,
                 revertedId,
                 (options & 1) != 0,
-                DataLossPolicy.fromCode(options >> 1));
+                DataLossPolicy.fromCode((options >> 1) & 3),
+                ForeignKeyMode.fromCode(options >> 3));
     }
 
     static void writeControls(Controls controls, ByteWriter writer) {

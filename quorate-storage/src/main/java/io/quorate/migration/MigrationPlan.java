@@ -107,7 +107,9 @@ public record MigrationPlan(
 
     /** Returns whether the start reserves names, which must then be checked and committed under the schema lock. */
     public boolean reservesCheckNames() {
-        return !new TableChange(source, target).listChecksWithNewNames().isEmpty();
+        TableChange change = new TableChange(source, target);
+        return !change.listChecksWithNewNames().isEmpty()
+                || !change.listForeignKeysWithNewNames().isEmpty();
     }
 
     public List<IndexDefinition> listBuiltIndexes() {

@@ -2,7 +2,11 @@ package io.quorate.migration;
 
 import io.quorate.base.ErrorCode;
 import io.quorate.base.SqlException;
+import io.quorate.schema.ForeignKey;
+import io.quorate.schema.ForeignKeyMode;
+import io.quorate.schema.TableChange;
 import java.time.ZoneId;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +28,33 @@ public record MigrationSpec(
         ZoneId zone,
         @Nullable String revertedId,
         boolean waitOnConflict,
-        DataLossPolicy dataLossPolicy) {
+        DataLossPolicy dataLossPolicy,
+        ForeignKeyMode foreignKeyMode) {
+    public MigrationSpec(
+            String id,
+            long tableId,
+            String database,
+            String table,
+            String statement,
+            String defaultDatabase,
+            ZoneId zone,
+            @Nullable String revertedId,
+            boolean waitOnConflict,
+            DataLossPolicy dataLossPolicy) {
+        this(
+                id,
+                tableId,
+                database,
+                table,
+                statement,
+                defaultDatabase,
+                zone,
+                revertedId,
+                waitOnConflict,
+                dataLossPolicy,
+                ForeignKeyMode.OPERATOR);
+    }
+
     public MigrationSpec(
             String id,
             long tableId,
@@ -50,7 +80,40 @@ public record MigrationSpec(
 
     public MigrationSpec withDataLossPolicy(DataLossPolicy policy) {
         return new MigrationSpec(
-                id, tableId, database, table, statement, defaultDatabase, zone, revertedId, waitOnConflict, policy);
+                id,
+                tableId,
+                database,
+                table,
+                statement,
+                defaultDatabase,
+                zone,
+                revertedId,
+                waitOnConflict,
+                policy,
+                foreignKeyMode);
+    }
+
+    /** The log can store a mode other than {@link ForeignKeyMode#OPERATOR} from group version 4 on. */
+    public MigrationSpec withForeignKeyMode(ForeignKeyMode mode) {
+        return new MigrationSpec(
+                id,
+                tableId,
+                database,
+                table,
+                statement,
+                defaultDatabase,
+                zone,
+                revertedId,
+                waitOnConflict,
+                dataLossPolicy,
+                mode);
+    }
+
+    /** Returns the foreign keys of {@code plan} that every row must satisfy before the cut-over. */
+    public List<ForeignKey> listValidatedKeys(MigrationPlan plan) {
+        return foreignKeyMode == ForeignKeyMode.UNCHECKED
+                ? List.of()
+                : new TableChange(plan.source(), plan.target()).listAddedForeignKeys();
     }
 
     /** Returns whether {@code other} asks for the same change of the same table. */

@@ -279,6 +279,12 @@ public final class Applier {
             }
             editor.applyChange(change);
         }
+        editor.linkForeignKeys();
+        editor.listDependentIds().forEach(tableGuard::accept);
+        if (!entry.heldTableIds().containsAll(editor.listDependentIds())) {
+            throw new SqlException(
+                    ErrorCode.DEADLOCK, "A concurrent statement added a foreign key; retry the statement");
+        }
         if (groupVersion.isAtLeast(GroupVersion.V2)) {
             getTables().shareExcessKeyspaces(editor.buildCatalog(), batch);
         }
@@ -319,6 +325,7 @@ public final class Applier {
     public void replaceTable(TableDefinition target, long autoIncrement) {
         CatalogEditor editor = getTables().editCatalog();
         editor.replaceTable(target, autoIncrement);
+        editor.listDependentIds().forEach(tableGuard::accept);
         getTables().commitCatalog(editor, batch);
     }
 
@@ -326,6 +333,7 @@ public final class Applier {
     public void replaceTableAndStageWrites(TableDefinition target, long minAutoIncrement) {
         CatalogEditor editor = getTables().editCatalog();
         editor.replaceTable(target, minAutoIncrement);
+        editor.listDependentIds().forEach(tableGuard::accept);
         getTables().startStaging(getCurrentIndex(), target);
         getTables().commitCatalog(editor, batch);
     }

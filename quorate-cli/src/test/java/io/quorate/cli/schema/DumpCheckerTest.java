@@ -49,7 +49,6 @@ class DumpCheckerTest {
                 .containsExactly(
                         "3 'data type POINT'",
                         "3 'FULLTEXT indexes'",
-                        "3 'foreign keys'",
                         "9 'zero dates in DATE, DATETIME and TIMESTAMP columns'",
                         "11 'triggers'",
                         "15 'views'");
@@ -69,7 +68,6 @@ class DumpCheckerTest {
                 .containsExactly(
                         "'column attribute ZEROFILL'",
                         "'column attribute INVISIBLE'",
-                        "'foreign keys'",
                         "'ENGINE=CSV'",
                         "'table option DATA'",
                         "'partitioning'",

@@ -3,6 +3,7 @@ package io.quorate.importer.source;
 import static io.quorate.schema.SqlQuoting.quoteIdentifier;
 import static io.quorate.schema.SqlQuoting.quoteString;
 
+import io.quorate.base.SqlException;
 import io.quorate.cluster.admin.importer.ImportApi;
 import io.quorate.schema.CharacterSet;
 import io.quorate.schema.Collation;
@@ -298,6 +299,9 @@ public final class SourceInspector {
             return errors;
         }
         SourceTable table = new SourceTable(database, statement);
+        if (!table.getDefinition().foreignKeys().isEmpty()) {
+            errors.add(SqlException.unsupported("foreign keys in an import").getMessage());
+        }
 
         for (Column column : table.getColumns()) {
             if (column.type().collation().getCharacterSet() == CharacterSet.UTF8MB4

@@ -7,6 +7,7 @@ import io.quorate.node.changes.SchemaChange;
 import io.quorate.schema.CheckConstraint;
 import io.quorate.schema.Collation;
 import io.quorate.schema.Column;
+import io.quorate.schema.ForeignKey;
 import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.RowNumberColumn;
 import io.quorate.schema.SqlQuoting;
@@ -34,8 +35,8 @@ final class AlterQuery {
     private final List<String> clauses = new ArrayList<>();
 
     private AlterQuery(TableDefinition source, TableDefinition target, ZoneId conversionZone) {
-        this.source = DdlQueries.adaptDefaults(source);
-        this.target = DdlQueries.adaptDefaults(target);
+        this.source = DdlQueries.adaptTable(source);
+        this.target = DdlQueries.adaptTable(target);
         boolean usesZone = new TableChange(source, target).dependsOnTimeZone()
                 || listAddedColumns().stream().anyMatch(InitialValues::dependsOnTimeZone);
         zone = usesZone ? conversionZone : ZoneOffset.UTC;
@@ -55,6 +56,7 @@ final class AlterQuery {
     private Query createQuery(long autoIncrement) {
         addColumnClauses();
         addIndexClauses();
+        addForeignKeyClauses();
         addCheckClauses();
         if (source.collation() != target.collation()) {
             clauses.add(DdlQueries.formatCollation(target.collation()));
@@ -215,7 +217,22 @@ final class AlterQuery {
     private static IndexDefinition omitStorage(IndexDefinition index) {
         return index.withKeyspaceId(IndexDefinition.UNASSIGNED)
                 .withPrimary(false)
+                .withImplicit(false)
                 .withVisible(true);
+    }
+
+    /** MySQL carries the keys that it keeps through every change of a name. */
+    private void addForeignKeyClauses() {
+        for (ForeignKey key : source.foreignKeys()) {
+            if (target.findForeignKey(
+                            key.followRename(source.name(), target.name()).name())
+                    .isEmpty()) {
+                clauses.add("DROP FOREIGN KEY " + quoteIdentifier(key.name()));
+            }
+        }
+        new TableChange(source, target)
+                .listAddedForeignKeys()
+                .forEach(key -> clauses.add("ADD " + key.toQualifiedSql(target)));
     }
 
     /** MySQL renames the constraints that it keeps together with their table. */

@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Derives the statements that repeat a change of the catalog on MySQL. */
@@ -45,15 +46,38 @@ final class DdlQueries {
                             change.addedTables().stream().map(table -> describeCreation(table, change)));
             };
         }
-        return queries.filter(query -> !query.database().equals(InternalDatabase.NAME))
+        return Stream.of(describeWidenedKeys(change, true), queries, describeWidenedKeys(change, false))
+                .flatMap(Function.identity())
+                .filter(query -> !query.database().equals(InternalDatabase.NAME))
                 .toList();
     }
 
-    /** Returns {@code table} with the defaults that a statement for MySQL must print. */
-    static TableDefinition adaptDefaults(TableDefinition table) {
-        return table.withColumns(table.columns().stream()
-                .map(column -> column.withDefault(adaptDefault(table, column)))
-                .toList());
+    /** MySQL lacks a foreign key while it {@link ForeignKey#isWidened}. Drops the keys that become {@code widened}, or adds those that stop being so. */
+    private static Stream<Query> describeWidenedKeys(SchemaChange change, boolean widened) {
+        return change.dependents().stream()
+                .flatMap(child -> child.target().foreignKeys().stream()
+                        .filter(key -> key.isWidened() == widened
+                                && child.source()
+                                                .findForeignKey(key.name())
+                                                .orElseThrow()
+                                                .isWidened()
+                                        != widened)
+                        .map(key -> new Query(
+                                "ALTER TABLE " + formatName(child.target())
+                                        + (widened
+                                                ? " DROP FOREIGN KEY " + quoteIdentifier(key.name())
+                                                : " ADD " + key.toSql(child.target())),
+                                child.target().database())));
+    }
+
+    /** Returns {@code table} with the defaults and foreign keys that a statement for MySQL must print. */
+    static TableDefinition adaptTable(TableDefinition table) {
+        return table.withForeignKeys(table.foreignKeys().stream()
+                        .filter(key -> !key.isWidened())
+                        .toList())
+                .withColumns(table.columns().stream()
+                        .map(column -> column.withDefault(adaptDefault(table, column)))
+                        .toList());
     }
 
     private static ColumnDefault adaptDefault(TableDefinition table, Column column) {
@@ -100,7 +124,7 @@ final class DdlQueries {
                 .sum();
         return new Query(
                 DefinitionFormatter.formatTable(
-                        adaptDefaults(table), autoIncrement == 0 ? 1 : autoIncrement, ZoneOffset.UTC),
+                        adaptTable(table), autoIncrement == 0 ? 1 : autoIncrement, ZoneOffset.UTC),
                 table.database());
     }
 

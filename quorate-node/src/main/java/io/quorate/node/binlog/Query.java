@@ -38,6 +38,9 @@ record Query(
     private static final int EXPLICIT_TIMESTAMP_DEFAULTS = 16;
     private static final int UTF8MB4_COLLATION = 18;
 
+    /** A replica validates no foreign key, and accepts one whose parent is missing, as the group may have. */
+    private static final int NO_FOREIGN_KEY_CHECKS = 1 << 26;
+
     /** NO_AUTO_VALUE_ON_ZERO and STRICT_TRANS_TABLES. */
     private static final long SQL_MODE_BITS = 1 << 19 | 1 << 21;
 
@@ -52,7 +55,10 @@ record Query(
                 : new Event.Origin(ChronoUnit.MICROS.between(Instant.EPOCH, startTime), commit.serverId());
         int collationId = Collation.DEFAULT.getId();
         PacketWriter out = new PacketWriter();
-        out.writeByte(OPTIONS).writeInt(0).writeByte(SQL_MODE).writeInteger(SQL_MODE_BITS, Long.BYTES);
+        out.writeByte(OPTIONS)
+                .writeInt(NO_FOREIGN_KEY_CHECKS)
+                .writeByte(SQL_MODE)
+                .writeInteger(SQL_MODE_BITS, Long.BYTES);
         out.writeByte(CHARACTER_SETS)
                 .writeShort(collationId)
                 .writeShort(collationId)

@@ -83,7 +83,7 @@ public final class ChangeReader {
         CatalogTransition transition = history.findTransition(index);
         return transition == null
                 ? null
-                : new SchemaChange(
+                : SchemaChange.createChange(
                         transition,
                         transition.removedTables().stream()
                                 .map(history::getDefinition)

@@ -12,6 +12,7 @@ import io.quorate.migration.MigrationPlan;
 import io.quorate.migration.MigrationSpec;
 import io.quorate.migration.Migrations;
 import io.quorate.migration.Stage;
+import io.quorate.schema.ForeignKeyMode;
 import io.quorate.schema.TableChange;
 import io.quorate.schema.TableDefinition;
 import io.quorate.sql.api.DdlService;
@@ -59,7 +60,7 @@ final class AlterStatements {
         }
         TableDefinition table = tableResolver.get();
         String defaultDatabase = Objects.requireNonNullElse(context.getDatabase(), table.database());
-        MigrationSpec spec = new MigrationSpec(
+        MigrationSpec plainSpec = new MigrationSpec(
                 statementId,
                 table.id(),
                 table.database(),
@@ -69,6 +70,7 @@ final class AlterStatements {
                 context.getTimeZone(),
                 null,
                 false);
+        MigrationSpec spec = submitter.selectForeignKeyMode(plainSpec, context.getForeignKeyMode());
         return findIdenticalMigration(spec, table)
                 .map(Migration::getId)
                 .map(id -> execution.awaitMigration(id, () -> execution.recordAttachment(id)))
@@ -81,6 +83,9 @@ final class AlterStatements {
         Migrations current = migrations.get();
         List<Migration> candidates = current.listUnfinished().stream()
                 .filter(migration -> migration.spec().hasSameChange(spec))
+                // A statement that validates its foreign keys must not attach to one that does not.
+                .filter(migration -> spec.foreignKeyMode() == ForeignKeyMode.UNCHECKED
+                        || migration.spec().foreignKeyMode() != ForeignKeyMode.UNCHECKED)
                 .toList();
         List<Migration> identical = candidates.stream()
                 .filter(migration -> StatementEquivalence.haveSameEffect(

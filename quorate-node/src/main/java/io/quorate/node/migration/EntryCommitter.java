@@ -2,8 +2,11 @@ package io.quorate.node.migration;
 
 import io.quorate.commit.CommitService;
 import io.quorate.migration.MigrationPlan;
+import io.quorate.schema.TableChange;
 import io.quorate.sql.session.SqlEngine;
 import io.quorate.transaction.TableHold;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -53,7 +56,7 @@ final class EntryCommitter {
     }
 
     CompletableFuture<@Nullable Void> runWithWritesHeld(long tableId, boolean resetsCounter, HeldAction action) {
-        return runWhenDrained(() -> engine.get().holdWrites(tableId), resetsCounter, action);
+        return runWhenDrained(() -> engine.get().holdWrites(tableId), RelatedTables.NONE, resetsCounter, action);
     }
 
     /**
@@ -61,20 +64,30 @@ final class EntryCommitter {
      * action} gets a future that completes once the earlier writes are applied. The hold ends with its result.
      */
     CompletableFuture<@Nullable Void> runCutOver(MigrationPlan plan, HeldAction action) {
+        return runCutOver(plan, RelatedTables.NONE, action);
+    }
+
+    /** Also holds the {@code related} tables. */
+    CompletableFuture<@Nullable Void> runCutOver(MigrationPlan plan, RelatedTables related, HeldAction action) {
         long tableId = plan.source().id();
         boolean resetsCounter = plan.hasRule(MigrationPlan.Rule.RESET_AUTO_INCREMENT);
-        boolean keepsRows = plan.getMethod() == MigrationPlan.Method.METADATA && !resetsCounter;
+        boolean keepsRows = plan.getMethod() == MigrationPlan.Method.METADATA
+                && !resetsCounter
+                && new TableChange(plan.source(), plan.target())
+                        .listAddedForeignKeys()
+                        .isEmpty();
         return runWhenDrained(
                 () -> keepsRows
                         ? engine.get().holdCommits(tableId)
                         : engine.get().holdWrites(tableId),
+                related,
                 resetsCounter,
                 action);
     }
 
     /** A large transaction is applied before the hold begins, so that the held writes do not wait for it. */
     private CompletableFuture<@Nullable Void> runWhenDrained(
-            Supplier<TableHold> holdOpener, boolean resetsCounter, HeldAction action) {
+            Supplier<TableHold> holdOpener, RelatedTables related, boolean resetsCounter, HeldAction action) {
         TableHold largeCommits = engine.get().holdLargeCommits();
         return largeCommits
                 .getDrained()
@@ -82,12 +95,19 @@ final class EntryCommitter {
                     // LOCK TABLES can delay the holds without limit.
                     AFTER_LARGE_COMMIT_TIMEOUT.execute(largeCommits::close);
                     TableHold hold = holdOpener.get();
-                    return action.runWhileHeld(hold.getDrained()).whenComplete((_, failure) -> {
-                        if (resetsCounter && failure == null) {
-                            hold.discardAutoIncrementCounter();
-                        }
-                        hold.close();
-                    });
+                    List<TableHold> holds = new ArrayList<>(List.of(hold));
+                    related.parentIds()
+                            .forEach(tableId -> holds.add(engine.get().holdWrites(tableId)));
+                    related.dependentIds()
+                            .forEach(tableId -> holds.add(engine.get().holdCommits(tableId)));
+                    return action.runWhileHeld(CompletableFuture.allOf(
+                                    holds.stream().map(TableHold::getDrained).toArray(CompletableFuture<?>[]::new)))
+                            .whenComplete((_, failure) -> {
+                                if (resetsCounter && failure == null) {
+                                    hold.discardAutoIncrementCounter();
+                                }
+                                holds.forEach(TableHold::close);
+                            });
                 })
                 .whenComplete((_, _) -> largeCommits.close());
     }

@@ -15,6 +15,7 @@ import io.quorate.migration.Migrations;
 import io.quorate.migration.Stage;
 import io.quorate.replication.Member;
 import io.quorate.schema.ConversionVersion;
+import io.quorate.schema.ForeignKeyMode;
 import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.RowIdColumn;
 import io.quorate.schema.RowNumberColumn;
@@ -26,6 +27,7 @@ import io.quorate.sql.ddl.AlterPlan;
 import io.quorate.sql.ddl.AlterTable;
 import io.quorate.sql.ddl.CheckNames;
 import io.quorate.sql.ddl.DdlParser;
+import io.quorate.sql.ddl.ForeignKeyRules;
 import io.quorate.store.Cursor;
 import io.quorate.store.GroupVersion;
 import io.quorate.store.ReadView;
@@ -129,6 +131,21 @@ final class MigrationPlanner {
         return spec.withDataLossPolicy(acceptDataLoss ? DataLossPolicy.ACCEPT : DataLossPolicy.REJECT);
     }
 
+    /** Returns {@code spec} with the mode of a session. Before group version 4 there are no foreign keys, and the log has no mode. */
+    MigrationSpec selectForeignKeyMode(MigrationSpec spec, ForeignKeyMode mode) {
+        return store.getGroupVersion().isAtLeast(GroupVersion.V4) ? spec.withForeignKeyMode(mode) : spec;
+    }
+
+    /** Returns whether foreign keys make the cut-over of {@code plan} more than a change of one table's metadata. */
+    boolean involvesOtherTables(MigrationSpec spec, MigrationPlan plan) {
+        return !spec.listValidatedKeys(plan).isEmpty()
+                || !findRelatedTables(spec, plan).equals(RelatedTables.NONE);
+    }
+
+    RelatedTables findRelatedTables(MigrationSpec spec, MigrationPlan plan) {
+        return RelatedTables.findTables(store.getCatalog(), spec, plan);
+    }
+
     /** Returns the layouts that the table may have at the start of a new migration, since each earlier one can roll back. */
     private List<TableDefinition> predictLayouts(long tableId) {
         List<MigrationSpec> queue = listUnfinished(tableId);
@@ -168,7 +185,18 @@ final class MigrationPlanner {
     }
 
     MigrationPlan planChange(MigrationSpec spec, Instant time) {
-        return recordFormerKey(DataLossRules.addRules(planLayout(spec, time), spec))
+        MigrationPlan plan = planLayout(spec, time);
+        TableDefinition target = new ForeignKeyRules(store.getCatalog(), store.getGroupVersion(), spec.foreignKeyMode())
+                .resolveChange(plan.source(), plan.target());
+        MigrationPlan resolved =
+                new MigrationPlan(plan.layoutVersion(), plan.source(), target, plan.autoIncrement(), plan.rules());
+        if (!spec.listValidatedKeys(resolved).isEmpty()) {
+            throw SqlException.unsupported("ADD FOREIGN KEY with foreign_key_checks=1");
+        }
+        if (!findRelatedTables(spec, resolved).dependentIds().isEmpty()) {
+            throw SqlException.unsupported("renaming or widening a referenced key in ALTER TABLE");
+        }
+        return recordFormerKey(DataLossRules.addRules(resolved, spec))
                 .withRule(MigrationPlan.Rule.VERSION_3_CONVERSION);
     }
 
@@ -369,7 +397,8 @@ final class MigrationPlanner {
                 0,
                 table.collation(),
                 table.comment(),
-                table.checks());
+                table.checks(),
+                table.editForeignKeys(key -> key.withWidened(false)).foreignKeys());
     }
 
     private static SqlException createRevertRefusal(String id, String reason) {

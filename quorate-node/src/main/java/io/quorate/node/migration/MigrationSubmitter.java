@@ -7,6 +7,7 @@ import io.quorate.migration.MigrationEntry;
 import io.quorate.migration.MigrationPlan;
 import io.quorate.migration.MigrationSpec;
 import io.quorate.migration.Migrations;
+import io.quorate.schema.ForeignKeyMode;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
@@ -52,6 +53,11 @@ final class MigrationSubmitter {
                 : commitSubmission(epoch, spec, controls, fence, now, plan);
     }
 
+    /** See {@link MigrationPlanner#selectForeignKeyMode}. */
+    MigrationSpec selectForeignKeyMode(MigrationSpec spec, ForeignKeyMode mode) {
+        return planner.selectForeignKeyMode(spec, mode);
+    }
+
     /** Returns the time at which the wait ended. */
     private Instant waitForSpace(MigrationSpec spec) {
         planner.checkDatabase(spec.database(), spec);
@@ -75,7 +81,10 @@ final class MigrationSubmitter {
             Instant now,
             @Nullable MigrationPlan plan) {
         // Without a plan the migration stays queued until its driver starts it.
-        boolean isQueued = plan == null || plan.usesRowNumbers() || planner.isAwaitingCatchUp(plan);
+        boolean isQueued = plan == null
+                || plan.usesRowNumbers()
+                || planner.isAwaitingCatchUp(plan)
+                || planner.involvesOtherTables(spec, plan);
         MigrationEntry.Submit entry = new MigrationEntry.Submit(spec, controls, now, isQueued ? null : plan);
         byte[] payload = fence.apply(entry).encode();
         if (plan == null || !entry.includesCutOver()) {
@@ -90,7 +99,7 @@ final class MigrationSubmitter {
                 .runCutOver(
                         plan,
                         drained -> new HoldLimit()
-                                .limitWait(drained.thenApply(_ -> true))
+                                .limitWait(drained.thenApply(_ -> !planner.involvesOtherTables(spec, plan)))
                                 .thenCompose(held -> {
                                     isHeld.complete(held);
                                     return held ? committer.commitPayload(epoch, payload) : Futures.COMPLETED;

@@ -93,4 +93,22 @@ public final class KeyCodec {
         }
         return output.toByteArray();
     }
+
+    /**
+     * Returns the prefix in the index of {@code other} for the first {@code partCount} parts of {@code key}, or null if one
+     * of them is NULL. The columns of the two indexes must have equal bytes for equal values.
+     */
+    public byte @Nullable [] convertPrefix(byte[] key, int partCount, KeyCodec other) {
+        ByteWriter output = new ByteWriter(INITIAL_CAPACITY);
+        int offset = 0;
+        for (int i = 0; i < partCount; i++) {
+            if (parts[i].isNull(key, offset)) {
+                return null;
+            }
+            int end = parts[i].skipPart(key, offset);
+            other.parts[i].appendPart(parts[i], key, offset, end, output);
+            offset = end;
+        }
+        return output.toByteArray();
+    }
 }

@@ -208,4 +208,14 @@ public final class KeyPart {
                 ? collationKeys.skipKey(key, offset + 1, COMPLEMENT_MASK)
                 : collationKeys.skipKey(key, offset, 0);
     }
+
+    /** Appends the part of {@code source} from {@code start} to {@code end} of {@code key}, in this part's direction. */
+    void appendPart(KeyPart source, byte[] key, int start, int end, ByteWriter output) {
+        int partOffset = beginPart(output);
+        int valueOffset = source.descending ? start + 1 : start;
+        output.writeBytes(key, valueOffset, end - valueOffset);
+        if (descending != source.descending) {
+            complementBytes(output.array(), partOffset, output.length());
+        }
+    }
 }

@@ -14,8 +14,11 @@ public interface SchemaLock {
      */
     void checkAccess(List<TableDefinition> tables);
 
-    /** Runs {@code action} while {@code tables} have no writer and no cut-over. */
-    void runWithWritesHeld(List<TableDefinition> tables, Runnable action);
+    /** Like {@link #checkAccess}, for tables that the session need not have locked. */
+    void awaitRelatedTables(List<Long> tableIds);
+
+    /** Runs {@code action} while {@code tables} have no writer, those with {@code relatedIds} no commit, and none a cut-over. */
+    void runWithWritesHeld(List<TableDefinition> tables, List<Long> relatedIds, Runnable action);
 
     /** Lets the migrations of {@code table} pass the session's own table locks until the statement ends. */
     void admitMigrations(TableDefinition table);

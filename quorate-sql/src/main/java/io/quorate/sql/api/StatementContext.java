@@ -5,6 +5,7 @@ import io.quorate.commit.CommitTag;
 import io.quorate.language.parse.LexicalMode;
 import io.quorate.language.runtime.SessionOptions;
 import io.quorate.language.runtime.SqlMode;
+import io.quorate.schema.ForeignKeyMode;
 import io.quorate.schema.TableDefinition;
 import io.quorate.store.payload.SessionResult;
 import java.time.Instant;
@@ -97,4 +98,8 @@ public interface StatementContext {
 
     /** Returns the sessions that this session's role may see. */
     List<SessionSummary> listSessions();
+
+    default ForeignKeyMode getForeignKeyMode() {
+        return ForeignKeyMode.ofSession("ON".equals(listSystemVariables(false).get("foreign_key_checks")));
+    }
 }

@@ -18,17 +18,23 @@ import io.quorate.schema.value.ColumnConversion;
 import io.quorate.schema.value.Temporals;
 import java.time.Instant;
 import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** An ALTER TABLE, CREATE INDEX or DROP INDEX statement. */
 public record AlterTable(TableName table, TableClauses clauses) implements DdlStatement {
-    /** Returns one statement for each clause. */
+    /** Returns one statement for each clause. A foreign key keeps its implicit index. */
     public List<AlterTable> splitClauses() {
-        return clauses.clauses().stream()
-                .map(clause -> new AlterTable(table, new TableClauses(List.of(clause))))
-                .toList();
+        List<AlterTable> statements = new ArrayList<>();
+        for (TableClause clause : clauses.clauses()) {
+            List<TableClause> parts = clause instanceof TableClause.AddIndex index && index.implicit()
+                    ? List.of(statements.removeLast().clauses.clauses().getFirst(), clause)
+                    : List.of(clause);
+            statements.add(new AlterTable(table, new TableClauses(parts)));
+        }
+        return statements;
     }
 
     /** Returns the name that the table has after the statement. */
@@ -81,7 +87,8 @@ public record AlterTable(TableName table, TableClauses clauses) implements DdlSt
         List<Column> completedColumns = TableValidator.completeTable(edited, clauses).columns().stream()
                 .map(column -> assignInitialValue(source, RowIdColumn.inheritFormerKey(source, column), now, zone))
                 .toList();
-        TableDefinition checked = CheckListEditor.alterChecks(source, edited.withColumns(completedColumns), clauses);
+        TableDefinition checked = ForeignKeyListEditor.alterKeys(
+                source, CheckListEditor.alterChecks(source, edited.withColumns(completedColumns), clauses), clauses);
         TableDefinition target = new TableChange(
                         source, ExpressionVersions.assignVersion(checked, source, expressionVersion))
                 .planTarget(clauses.contains(TableClause.ForceRewrite.class)
@@ -89,6 +96,11 @@ public record AlterTable(TableName table, TableClauses clauses) implements DdlSt
         // A table of an earlier release can already have such a key.
         if (TableValidator.hasInvisibleCandidateKey(target) && !TableValidator.hasInvisibleCandidateKey(source)) {
             throw TableValidator.createInvisibleKeyError();
+        }
+        if (clauses.contains(TableClause.RequireInstant.class) && clauses.contains(TableClause.AddForeignKey.class)) {
+            throw new SqlException(
+                    ErrorCode.ALTER_ALGORITHM_REASON,
+                    "ALGORITHM=INSTANT is not supported. Reason: Adding foreign keys is not instant. Try ALGORITHM=COPY/INPLACE.");
         }
         if (clauses.contains(TableClause.RequireInstant.class)
                 && target.indexes().stream().anyMatch(index -> index.keyspaceId() == IndexDefinition.UNASSIGNED)) {

@@ -13,11 +13,15 @@ import io.quorate.sql.api.StatementContext;
 import io.quorate.store.GroupVersion;
 import io.quorate.store.catalog.Catalog;
 import io.quorate.store.catalog.CatalogChange;
+import io.quorate.store.catalog.CatalogEditor;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /** Resolves one DDL statement against a catalog. Apply checks each change again, against the catalog of that moment. */
 final class CatalogChangePlanner {
@@ -60,13 +64,13 @@ final class CatalogChangePlanner {
                 planCreateTable(
                         CheckNames.deriveAllNames(RowNumberColumn.removeFrom(getTable(source))
                                 .withId(0)
+                                .withForeignKeys(List.of())
                                 .withName(table.database(), table.name())),
                         0,
                         ifNotExists);
             case DdlStatement.DropTables drop -> planDropTables(drop);
             case DdlStatement.TruncateTable(TableName table) ->
-                List.of(new CatalogChange.TruncateTable(
-                        catalog.getTable(table.database(), table.name()).id()));
+                planTruncation(catalog.getTable(table.database(), table.name()));
             case DdlStatement.RenameTables rename -> planRenames(rename.renames());
             case AlterTable _ -> List.of();
         };
@@ -96,7 +100,48 @@ final class CatalogChangePlanner {
                 new DatabaseDefinition(name, collation.resolveCollation(database.collation()))));
     }
 
+    ForeignKeyRules createForeignKeyRules() {
+        return new ForeignKeyRules(catalog, groupVersion, context.getForeignKeyMode());
+    }
+
+    /**
+     * Returns the other tables whose commits and cut-overs must wait for {@code changes}: the parents of a new table, and
+     * the children whose foreign keys change. Throws if a foreign key does not fit its parent afterwards.
+     */
+    List<Long> listRelatedTableIds(List<CatalogChange> changes) {
+        Set<Long> tableIds = new TreeSet<>();
+        for (CatalogChange change : changes) {
+            if (change instanceof CatalogChange.CreateTable create) {
+                create.table().foreignKeys().stream()
+                        .map(key -> catalog.findTable(
+                                key.parent().database(), key.parent().table()))
+                        .filter(Objects::nonNull)
+                        .forEach(parent -> tableIds.add(parent.id()));
+            }
+        }
+        if (catalog.hasForeignKeys()) {
+            CatalogEditor trial = CatalogEditor.createTrial(catalog);
+            changes.forEach(trial::applyChange);
+            trial.linkForeignKeys();
+            tableIds.addAll(trial.listDependentIds());
+        }
+        changes.forEach(change -> change.listAffectedTableIds(catalog).forEach(tableIds::remove));
+        return List.copyOf(tableIds);
+    }
+
+    private List<CatalogChange> planTruncation(TableDefinition table) {
+        createForeignKeyRules().checkTruncation(table);
+        return List.of(new CatalogChange.TruncateTable(table.id()));
+    }
+
+    private void checkDrops(List<TableDefinition> tables) {
+        ForeignKeyRules rules = createForeignKeyRules();
+        Set<Long> tableIds = tables.stream().map(TableDefinition::id).collect(Collectors.toSet());
+        tables.forEach(table -> rules.checkDrop(table, tableIds));
+    }
+
     private List<CatalogChange> planDropDatabase(DdlStatement.DropDatabase drop) {
+        checkDrops(catalog.listTables(drop.name()));
         return catalog.findDatabase(drop.name()) != null
                 ? List.of(new CatalogChange.DropDatabase(drop.name()))
                 : skipOrThrow(
@@ -136,9 +181,10 @@ final class CatalogChangePlanner {
         if (catalog.findTable(table.database(), table.name()) != null) {
             return skipOrThrow(ifNotExists, ErrorCode.TABLE_EXISTS, "Table '" + table.name() + "' already exists");
         }
+        TableDefinition resolved = createForeignKeyRules().resolveCreation(table);
         CheckNames.checkAvailable(table, catalog.listTables(table.database()));
         CheckNames.checkAvailable(table, migrationTargets);
-        return List.of(new CatalogChange.CreateTable(table, autoIncrement));
+        return List.of(new CatalogChange.CreateTable(resolved, autoIncrement));
     }
 
     private List<CatalogChange> planDropTables(DdlStatement.DropTables drop) {
@@ -150,6 +196,10 @@ final class CatalogChangePlanner {
                             ? List.of(new CatalogChange.DropTable(table.id()))
                             : skipOrThrow(drop.ifExists(), ErrorCode.UNKNOWN_TABLE, "Unknown table '" + name + "'"));
         }
+        checkDrops(drop.tables().stream()
+                .map(name -> catalog.findTable(name.database(), name.name()))
+                .filter(Objects::nonNull)
+                .toList());
         return changes;
     }
 

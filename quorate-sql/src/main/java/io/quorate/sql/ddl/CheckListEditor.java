@@ -5,12 +5,14 @@ import io.quorate.base.SqlException;
 import io.quorate.language.stored.ExpressionOwner;
 import io.quorate.language.syntax.Node;
 import io.quorate.schema.CheckConstraint;
+import io.quorate.schema.ConstraintNames;
 import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.StoredExpression;
 import io.quorate.schema.TableDefinition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Applies the CHECK clauses of one statement to a table whose name and columns are final. */
 final class CheckListEditor {
@@ -41,14 +43,20 @@ final class CheckListEditor {
         return editor.addChecks();
     }
 
-    /** Returns whether the constraint {@code name} is a CHECK constraint, or throws error 3939 if it is also a key. */
+    /** Returns whether the constraint {@code name} is a CHECK constraint, or throws error 3939 if several constraints have that name. */
     static boolean isCheck(TableDefinition table, String name) {
         boolean isCheck = table.checks().stream().anyMatch(hasName(name));
-        if (isCheck && isUniqueKey(table, name)) {
+        if (Stream.of(
+                                isCheck,
+                                isUniqueKey(table, name),
+                                table.findForeignKey(name).isPresent())
+                        .filter(Boolean::booleanValue)
+                        .count()
+                > 1) {
             throw new SqlException(
                     ErrorCode.AMBIGUOUS_CONSTRAINT,
                     "Table has multiple constraints with the name '" + name
-                            + "'. Write CHECK or KEY instead of CONSTRAINT.");
+                            + "'. Write CHECK, FOREIGN KEY or KEY instead of CONSTRAINT.");
         }
         return isCheck;
     }
@@ -98,6 +106,7 @@ final class CheckListEditor {
     private void setEnforcement(TableDefinition source, TableClause.SetEnforcement clause) {
         if (!clause.namesCheck() && !isCheck(source, clause.name())) {
             throw isUniqueKey(source, clause.name())
+                            || source.findForeignKey(clause.name()).isPresent()
                     ? new SqlException(
                             ErrorCode.CONSTRAINT_ALWAYS_ENFORCED,
                             "Altering constraint enforcement is not supported for the key '" + clause.name() + "'.")
@@ -108,7 +117,8 @@ final class CheckListEditor {
     }
 
     private TableDefinition addChecks() {
-        long lastNumber = CheckNames.findLastNumber(table.name(), checks);
+        long lastNumber = ConstraintNames.findLastNumber(
+                CheckConstraint.getNamePrefix(table.name()), checks.stream().map(CheckConstraint::name));
         for (TableClause.AddCheck clause : clauses.listAll(TableClause.AddCheck.class)) {
             String name = clause.name() == null || clause.name().isEmpty()
                     ? CheckConstraint.getNamePrefix(table.name()) + ++lastNumber

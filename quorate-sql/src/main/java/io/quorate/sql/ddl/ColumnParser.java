@@ -61,6 +61,7 @@ final class ColumnParser {
 
     private ColumnSpecification readDefinition(ErrorRecovery recovery, Consumer<TableClause> constraints) {
         recovery.readAttributes(() -> acceptType() || acceptAttribute(constraints));
+
         if (primaryKey) {
             constraints.accept(TableClause.AddIndex.ofColumnAttribute(IndexDefinition.PRIMARY_NAME, name));
         }
@@ -106,15 +107,25 @@ final class ColumnParser {
         if (cursor.acceptKeywords("NOT", "SECONDARY")) {
             throw SqlException.unsupported("column attribute NOT SECONDARY");
         }
-        if (cursor.acceptKeywords("REFERENCES")) {
-            TableName.readFrom(cursor, "");
-            throw SqlException.unsupported("foreign keys");
-        }
-        return acceptValueAttribute()
+
+        return acceptReference()
+                || acceptValueAttribute()
                 || acceptKeyAttribute()
                 || acceptCollation()
                 || acceptCheck(constraints)
                 || cursor.acceptKeywords("VISIBLE");
+    }
+
+    /** MySQL 8.4 parses this clause as the last attribute, and creates no foreign key. */
+    private boolean acceptReference() {
+        if (!cursor.isNextAnyOf("REFERENCES")) {
+            return false;
+        }
+        ReferenceParser.readReference(cursor);
+        if (!cursor.isAtEnd() && !cursor.isNextAnyOf(",", ")", "FIRST", "AFTER")) {
+            throw cursor.createSyntaxError(cursor.peekToken(0));
+        }
+        return true;
     }
 
     private boolean acceptValueAttribute() {

@@ -4,6 +4,7 @@ import io.quorate.schema.CheckConstraint;
 import io.quorate.schema.Column;
 import io.quorate.schema.ColumnChange;
 import io.quorate.schema.ColumnType;
+import io.quorate.schema.ForeignKeyMode;
 import io.quorate.schema.RowIdColumn;
 import io.quorate.schema.TableChange;
 import io.quorate.schema.TableDefinition;
@@ -15,8 +16,9 @@ final class CopyAlgorithm {
 
     private CopyAlgorithm() {}
 
-    static boolean isRequired(TableClauses clauses, TableChange change) {
+    static boolean isRequired(TableClauses clauses, TableChange change, ForeignKeyMode mode) {
         return clauses.listAll(TableClause.ForceRewrite.class).stream().anyMatch(TableClause.ForceRewrite::isCopy)
+                || (mode == ForeignKeyMode.CHECKED && clauses.contains(TableClause.AddForeignKey.class))
                 || dropsKeyWithoutReplacement(clauses, change)
                 || change.target().checks().stream().anyMatch(check -> isNewlyEnforced(check, change.source()))
                 || change.target().declaredColumns().stream()
@@ -48,7 +50,7 @@ final class CopyAlgorithm {
                 .orElse(column.isGenerated() && !column.isVirtual());
     }
 
-    private static boolean keepsStorage(ColumnType from, ColumnType to) {
+    static boolean keepsStorage(ColumnType from, ColumnType to) {
         if (from.kind() != to.kind() || from.collation() != to.collation()) {
             return false;
         }

@@ -40,7 +40,7 @@ public record CreateTable(TableName table, boolean ifNotExists, TableClauses cla
         if (TableValidator.hasInvisibleCandidateKey(definition)) {
             throw TableValidator.createInvisibleKeyError();
         }
-        return CheckListEditor.createChecks(definition, clauses);
+        return ForeignKeyListEditor.createKeys(CheckListEditor.createChecks(definition, clauses), clauses);
     }
 
     /** Returns {@code definition}, a result of {@link #buildDefinition}, with only the expressions that select version 2. */

@@ -1,6 +1,7 @@
 package io.quorate.sql.ddl;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.quorate.base.ErrorCode;
 import io.quorate.base.SqlException;
@@ -21,6 +22,8 @@ import io.quorate.store.payload.CatalogEntry;
 import io.quorate.store.payload.SessionResult;
 import io.quorate.transaction.InternalDatabase;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs DDL statements. Thread-safe; each call blocks until its change is applied or its migration has ended. */
@@ -52,10 +55,11 @@ public final class DdlExecutor {
                 store.getCatalog(), service.listMigrationTargets(), store.getGroupVersion(), context);
         try {
             if (statement instanceof CreateTable create) {
-                planner.buildDefinition(create);
+                planner.createForeignKeyRules().resolveCreation(planner.buildDefinition(create));
             } else if (statement instanceof AlterTable alter) {
                 TableDefinition table = RowNumberColumn.removeFrom(planner.getTable(alter.table()));
                 AlterPlan plan = alter.planChange(table, context.getStartTime(), context.getTimeZone());
+                planner.createForeignKeyRules().resolveChange(table, plan.target());
                 if (context.getAutoIncrementStep() != 1
                         && new TableChange(table, plan.target()).addsFirstAutoIncrementColumn()) {
                     throw SqlException.unsupported(
@@ -101,14 +105,27 @@ public final class DdlExecutor {
                 () -> {
                     TableDefinition table = resolveTable(alter, context);
                     context.getSchemaLock().checkAccess(List.of(table));
+                    // A cut-over can also hold the tables that foreign keys relate to this one.
                     context.getSchemaLock().admitMigrations(table);
+                    listRelatives(table, alter).forEach(context.getSchemaLock()::admitMigrations);
                     return table;
                 },
                 sql,
                 context);
-        long rowCount =
-                CopyAlgorithm.isRequired(alter.clauses(), alteration.change()) ? alteration.copiedRowCount() : 0;
+        long rowCount = CopyAlgorithm.isRequired(alter.clauses(), alteration.change(), context.getForeignKeyMode())
+                ? alteration.copiedRowCount()
+                : 0;
         return new UpdateResult(rowCount, 0, UpdateResult.formatRecordSummary(rowCount, 0, context.getWarningCount()));
+    }
+
+    private List<TableDefinition> listRelatives(TableDefinition table, AlterTable alter) {
+        Catalog catalog = store.getCatalog();
+        Stream<TableDefinition> newParents = alter.clauses().listAll(TableClause.AddForeignKey.class).stream()
+                .map(TableClause.AddForeignKey::reference)
+                .map(reference -> catalog.findTable(
+                        requireNonNullElse(reference.database(), table.database()), reference.table()))
+                .filter(Objects::nonNull);
+        return Stream.concat(newParents, catalog.listChildren(table).stream()).toList();
     }
 
     private TableDefinition resolveTable(AlterTable alter, StatementContext context) {
@@ -123,7 +140,8 @@ public final class DdlExecutor {
 
     private UpdateResult changeCatalog(long epoch, DdlStatement statement, StatementContext context) {
         Catalog catalog = store.getCatalog();
-        List<CatalogChange> changes = createPlanner(catalog, context).planChanges(statement);
+        CatalogChangePlanner planner = createPlanner(catalog, context);
+        List<CatalogChange> changes = planner.planChanges(statement);
         changes.stream()
                 .flatMap(change -> change.listAffectedDatabases(catalog))
                 .forEach(database -> {
@@ -139,7 +157,13 @@ public final class DdlExecutor {
         UpdateResult result = new UpdateResult(affectedRows, 0, "");
         if (!changes.isEmpty()) {
             String droppedDatabase = statement instanceof DdlStatement.DropDatabase drop ? drop.name() : null;
-            commitChanges(epoch, catalog, changes, context.createSessionResult(result, droppedDatabase), context);
+            commitChanges(
+                    epoch,
+                    catalog,
+                    changes,
+                    planner.listRelatedTableIds(changes),
+                    context.createSessionResult(result, droppedDatabase),
+                    context);
         }
         return result;
     }
@@ -149,6 +173,7 @@ public final class DdlExecutor {
             long epoch,
             Catalog catalog,
             List<CatalogChange> changes,
+            List<Long> relatedIds,
             @Nullable SessionResult result,
             StatementContext context) {
         List<Long> tableIds = changes.stream()
@@ -160,15 +185,18 @@ public final class DdlExecutor {
                 .toList();
         SchemaLock lock = context.getSchemaLock();
         lock.checkAccess(tables);
+        lock.awaitRelatedTables(relatedIds);
+        List<Long> heldIds =
+                Stream.concat(tableIds.stream(), relatedIds.stream()).toList();
         store.createSpareKeyspaces(changes.stream()
                 .mapToInt(change -> change.countNewKeyspaces(catalog))
                 .sum());
-        lock.runWithWritesHeld(tables, () -> {
+        lock.runWithWritesHeld(tables, relatedIds, () -> {
             if (hasChangedSince(catalog)) {
                 throw Suspension.planAgain();
             }
             try {
-                context.awaitCommit(service.changeCatalog(epoch, new CatalogEntry(changes, tableIds, result)));
+                context.awaitCommit(service.changeCatalog(epoch, new CatalogEntry(changes, heldIds, result)));
             } catch (SqlException e) {
                 boolean wasRejected =
                         e.getCode() != ErrorCode.OUTCOME_UNKNOWN && e.getCode() != ErrorCode.WRITE_REFUSED;

@@ -12,12 +12,15 @@ import io.quorate.schema.RowIdColumn;
 import io.quorate.schema.TableDefinition;
 import io.quorate.schema.TypeKind;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 
 /** Applies the index clauses of one statement to a table whose columns are final. */
 final class IndexListEditor {
@@ -50,6 +53,7 @@ final class IndexListEditor {
         }
         for (TableClause.DropConstraint drop : clauses.listAll(TableClause.DropConstraint.class)) {
             if (!CheckListEditor.isCheck(source, drop.name())
+                    && source.findForeignKey(drop.name()).isEmpty()
                     && !indexes.removeIf(index -> index.unique() && index.name().equalsIgnoreCase(drop.name()))) {
                 throw CheckListEditor.createUnknownConstraintError(drop.name());
             }
@@ -80,7 +84,7 @@ final class IndexListEditor {
 
     /** Adds the statement's indexes, and returns the primary key and then the others in MySQL's order. */
     List<IndexDefinition> addIndexes() {
-        List<TableClause.AddIndex> additions = clauses.listAll(TableClause.AddIndex.class);
+        List<TableClause.AddIndex> additions = removeRedundantIndexes(clauses.listAll(TableClause.AddIndex.class));
         TableValidator.checkIndexCount(indexes.size() + additions.size());
         for (TableClause.AddIndex clause : additions) {
             List<IndexPart> parts =
@@ -90,7 +94,13 @@ final class IndexListEditor {
                     generateName(
                             getKeyColumn(clause.columns().getFirst().name()).name()));
             indexes.add(new IndexDefinition(
-                    IndexDefinition.UNASSIGNED, name, clause.unique(), parts, clause.visible(), clause.comment()));
+                            IndexDefinition.UNASSIGNED,
+                            name,
+                            clause.unique(),
+                            parts,
+                            clause.visible(),
+                            clause.comment())
+                    .withImplicit(clause.implicit()));
         }
         TableValidator.validateIndexNames(indexes);
         indexes.replaceAll(index -> index.withPrimary(false));
@@ -103,6 +113,50 @@ final class IndexListEditor {
         indexes.remove(primaryKey);
         indexes.addFirst(primaryKey.withPrimary(true));
         return indexes;
+    }
+
+    /**
+     * As in MySQL, an implicit index yields to an index that starts with its parts, and the earlier of two equal ones to
+     * the later. Removes the redundant existing indexes, and returns the other {@code additions}.
+     */
+    private List<TableClause.AddIndex> removeRedundantIndexes(List<TableClause.AddIndex> additions) {
+        if (indexes.stream().noneMatch(IndexDefinition::isImplicit)
+                && additions.stream().noneMatch(TableClause.AddIndex::implicit)) {
+            return additions;
+        }
+        List<IndexDefinition> candidates = new ArrayList<>(indexes);
+        for (TableClause.AddIndex clause : additions) {
+            List<IndexPart> parts =
+                    clause.columns().stream().map(this::resolvePart).toList();
+            candidates.add(new IndexDefinition(IndexDefinition.UNASSIGNED, "", clause.unique(), parts, true, "")
+                    .withImplicit(clause.implicit()));
+        }
+        BitSet redundant = new BitSet();
+        for (int later = 0; later < candidates.size(); later++) {
+            for (int earlier = 0; earlier < later; earlier++) {
+                if (redundant.get(earlier)) {
+                    continue;
+                }
+                if (yieldsTo(candidates.get(earlier), candidates.get(later))) {
+                    redundant.set(earlier);
+                    break;
+                }
+                if (yieldsTo(candidates.get(later), candidates.get(earlier))) {
+                    redundant.set(later);
+                    break;
+                }
+            }
+        }
+        int existingCount = indexes.size();
+        redundant.get(0, existingCount).stream().mapToObj(candidates::get).forEach(indexes::remove);
+        return IntStream.range(0, additions.size())
+                .filter(position -> !redundant.get(existingCount + position))
+                .mapToObj(additions::get)
+                .toList();
+    }
+
+    private static boolean yieldsTo(IndexDefinition index, IndexDefinition other) {
+        return index.isImplicit() && Collections.indexOfSubList(other.parts(), index.parts()) == 0;
     }
 
     private boolean canHoldRows(IndexDefinition index) {

@@ -39,25 +39,39 @@ final class IndexParser {
         return isValid ? name : null;
     }
 
-    /** Reads an index or constraint definition, if one is next. */
-    Optional<TableClause> acceptDefinition() {
+    /** Reads an index or constraint definition, and returns its clauses, or none if no definition is next. */
+    List<TableClause> acceptDefinition() {
         boolean isConstraint = cursor.acceptKeywords("CONSTRAINT");
         String name = isConstraint ? acceptIdentifier().orElse(null) : null;
         if (cursor.acceptKeywords("CHECK")) {
-            return Optional.of(CheckParser.readCheck(cursor, name, null));
+            return List.of(CheckParser.readCheck(cursor, name, null));
+        }
+        if (cursor.acceptKeywords("FOREIGN")) {
+            return readForeignKey(name);
         }
         DdlTokens.refuseFeatures(cursor, TableClauseParser.UNSUPPORTED_ELEMENTS);
         if (cursor.acceptKeywords("PRIMARY", "KEY")) {
             acceptIdentifier();
-            return Optional.of(readTypeAndBody(IndexDefinition.PRIMARY_NAME, true));
+            return List.of(readTypeAndBody(IndexDefinition.PRIMARY_NAME, true));
         }
         boolean unique = cursor.acceptKeywords("UNIQUE");
         if (isConstraint && !unique) {
             throw cursor.createSyntaxError(cursor.peekToken(0));
         }
         return cursor.acceptAny("KEY", "INDEX") || unique
-                ? Optional.of(readTypeAndBody(acceptName(name), unique))
-                : Optional.empty();
+                ? List.of(readTypeAndBody(acceptName(name), unique))
+                : List.of();
+    }
+
+    private List<TableClause> readForeignKey(@Nullable String name) {
+        cursor.expectKeywords("KEY");
+        String declaredIndexName = acceptIdentifier().orElse(null);
+        String indexName = name != null ? name : declaredIndexName;
+        List<TableClause.KeyColumn> columns = cursor.readParenthesizedList(this::readKeyColumn);
+        return List.of(
+                new TableClause.AddForeignKey(name, columns, ReferenceParser.readReference(cursor)),
+                new TableClause.AddIndex(
+                        indexName == null ? null : checkName(indexName), false, columns, true, "", true));
     }
 
     /** Reads USING BTREE or USING HASH; InnoDB builds an ordered index for both. */

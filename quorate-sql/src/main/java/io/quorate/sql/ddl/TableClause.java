@@ -1,6 +1,7 @@
 package io.quorate.sql.ddl;
 
 import io.quorate.language.syntax.Node;
+import io.quorate.schema.ForeignKey;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -39,9 +40,19 @@ public sealed interface TableClause {
     /** A column of an index as written; {@code prefixLength} is 0 if it is omitted. */
     record KeyColumn(String name, int prefixLength, boolean descending) {}
 
-    /** A null {@code name} is derived from the first column. */
-    record AddIndex(@Nullable String name, boolean unique, List<KeyColumn> columns, boolean visible, String comment)
+    /** A null {@code name} is derived from the first column. An {@code implicit} index accompanies a foreign key. */
+    record AddIndex(
+            @Nullable String name,
+            boolean unique,
+            List<KeyColumn> columns,
+            boolean visible,
+            String comment,
+            boolean implicit)
             implements TableClause {
+        AddIndex(@Nullable String name, boolean unique, List<KeyColumn> columns, boolean visible, String comment) {
+            this(name, unique, columns, visible, comment, false);
+        }
+
         /** Returns the index that the attribute PRIMARY KEY or UNIQUE of a column declares. */
         static AddIndex ofColumnAttribute(@Nullable String name, String columnName) {
             return new AddIndex(name, true, List.of(new KeyColumn(columnName, 0, false)), true, "");
@@ -50,7 +61,7 @@ public sealed interface TableClause {
 
     record SetIndexVisibility(String name, boolean visible) implements TableClause {}
 
-    /** Drops a primary key, a unique index or a CHECK constraint. */
+    /** Drops a primary key, a unique index, a foreign key or a CHECK constraint. */
     record DropConstraint(String name) implements TableClause {}
 
     record DropIndex(String name) implements TableClause {}
@@ -73,6 +84,20 @@ public sealed interface TableClause {
             boolean isVersion2,
             boolean enforced,
             @Nullable String columnName) implements TableClause {}
+
+    /** A null {@code name} is derived from the table's. */
+    record AddForeignKey(@Nullable String name, List<KeyColumn> columns, Reference reference) implements TableClause {}
+
+    /** A REFERENCES clause. A null {@code database} is the child's. */
+    record Reference(
+            @Nullable String database,
+            String table,
+            List<String> columns,
+            ForeignKey.Action onDelete,
+            ForeignKey.Action onUpdate,
+            String matchOption) {}
+
+    record DropForeignKey(String name) implements TableClause {}
 
     record DropCheck(String name) implements TableClause {}
 

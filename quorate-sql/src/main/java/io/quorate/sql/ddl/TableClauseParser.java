@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -22,15 +21,9 @@ final class TableClauseParser {
 
     private static final int MAX_TABLE_COMMENT_LENGTH = 2048;
 
-    static final Map<String, String> UNSUPPORTED_ELEMENTS = Map.of(
-            "FOREIGN",
-            "foreign keys",
-            "FULLTEXT",
-            "FULLTEXT indexes",
-            "SPATIAL",
-            "SPATIAL indexes",
-            "PARTITION",
-            "partitioning");
+    static final Map<String, String> UNSUPPORTED_ELEMENTS =
+            Map.of("FULLTEXT", "FULLTEXT indexes", "SPATIAL", "SPATIAL indexes", "PARTITION", "partitioning");
+
     private static final Set<String> QUERY_KEYWORDS =
             ReservedWords.splitWords("AS SELECT IGNORE REPLACE WITH TABLE VALUES (");
     private static final Set<String> UNSUPPORTED_ACTIONS = ReservedWords.splitWords("""
@@ -191,6 +184,9 @@ final class TableClauseParser {
 
     private TableClause readDrop() {
         DdlTokens.refuseFeatures(cursor, UNSUPPORTED_ELEMENTS);
+        if (cursor.acceptKeywords("FOREIGN", "KEY")) {
+            return new TableClause.DropForeignKey(cursor.readIdentifier());
+        }
         if (cursor.acceptKeywords("CHECK")) {
             return new TableClause.DropCheck(cursor.readIdentifier());
         }
@@ -257,9 +253,7 @@ final class TableClauseParser {
     }
 
     private boolean acceptIndexOrConstraint() {
-        Optional<TableClause> definition = indexParser.acceptDefinition();
-        definition.ifPresent(clauses::add);
-        return definition.isPresent();
+        return clauses.addAll(indexParser.acceptDefinition());
     }
 
     private void readAlgorithmAndLock() {

@@ -60,9 +60,11 @@ public final class DefinitionFormatter {
         Stream<String> columns = table.declaredColumns().stream()
                 .map(column -> formatColumn(column, expressionFormatter, table.collation(), zone));
         Stream<String> indexes = table.declaredIndexes().stream().map(index -> formatIndex(table, index));
+        Stream<String> foreignKeys = table.foreignKeys().stream().map(key -> key.toSql(table));
         Stream<String> checks = table.checks().stream().map(check -> formatCheck(check, expressionFormatter));
         StringBuilder output = new StringBuilder("CREATE TABLE ").append(SqlQuoting.quoteIdentifier(table.name()));
-        output.append(Stream.concat(Stream.concat(columns, indexes), checks)
+        output.append(Stream.of(columns, indexes, foreignKeys, checks)
+                .flatMap(Function.identity())
                 .collect(joining(",\n  ", " (\n  ", "\n) ENGINE=" + ENGINE)));
         if (table.findAutoIncrementPosition() >= 0 && nextAutoIncrement != 1) {
             output.append(" AUTO_INCREMENT=").append(Long.toUnsignedString(nextAutoIncrement));

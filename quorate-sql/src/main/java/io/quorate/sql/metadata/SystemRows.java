@@ -4,7 +4,6 @@ import io.quorate.language.parse.ReservedWords;
 import io.quorate.schema.CharacterSet;
 import io.quorate.schema.Collation;
 import io.quorate.schema.DatabaseDefinition;
-import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.TableDefinition;
 import io.quorate.schema.value.ValueFormat;
 import io.quorate.sql.api.StatementContext;
@@ -38,8 +37,9 @@ record SystemRows(Store store, ReadView view, StatementContext context) {
                 tableRows.flatMap(rows -> rows.describeColumns(
                         context.getTimeZone(), context.getOptions().role()));
             case "information_schema.statistics" -> tableRows.flatMap(rows -> rows.describeIndexColumns(_ -> true));
-            case "information_schema.key_column_usage" ->
-                tableRows.flatMap(rows -> rows.describeIndexColumns(IndexDefinition::unique));
+            case "information_schema.key_column_usage" -> tableRows.flatMap(TableRows::describeKeyColumns);
+            case "information_schema.referential_constraints" ->
+                tableRows.flatMap(rows -> rows.describeReferences(view.getCatalog()));
             case "information_schema.table_constraints" -> tableRows.flatMap(TableRows::describeConstraints);
             case "information_schema.check_constraints" -> tableRows.flatMap(TableRows::describeChecks);
             case "information_schema.character_sets" ->

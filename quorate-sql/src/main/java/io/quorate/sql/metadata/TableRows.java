@@ -5,6 +5,8 @@ import io.quorate.schema.CharacterSet;
 import io.quorate.schema.Column;
 import io.quorate.schema.ColumnDefault;
 import io.quorate.schema.ColumnType;
+import io.quorate.schema.ForeignKey;
+import io.quorate.schema.ForeignKeyLink;
 import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.IndexPart;
 import io.quorate.schema.TableDefinition;
@@ -13,6 +15,7 @@ import io.quorate.schema.value.Binary;
 import io.quorate.schema.value.Text;
 import io.quorate.store.Keyspace;
 import io.quorate.store.ReadView;
+import io.quorate.store.catalog.Catalog;
 import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.StringJoiner;
@@ -86,7 +89,55 @@ record TableRows(TableDefinition table) {
                         .set("CONSTRAINT_NAME", index.name())
                         .set("CONSTRAINT_TYPE", index.isDeclaredPrimary() ? "PRIMARY KEY" : "UNIQUE")
                         .set("ENFORCED", "YES"));
-        return Stream.concat(keys, describeChecks());
+        Stream<MetadataRow> foreignKeys = table.foreignKeys().stream()
+                .map(key -> describeForeignKey(key)
+                        .set("CONSTRAINT_TYPE", "FOREIGN KEY")
+                        .set("ENFORCED", "YES"));
+        return Stream.concat(Stream.concat(keys, foreignKeys), describeChecks());
+    }
+
+    /** Returns one row for each column of each unique index and foreign key. */
+    Stream<MetadataRow> describeKeyColumns() {
+        Stream<MetadataRow> references = table.foreignKeys().stream()
+                .flatMap(key -> IntStream.range(0, key.columnIds().size())
+                        .mapToObj(part -> describeForeignKey(key)
+                                .set(
+                                        "COLUMN_NAME",
+                                        table.findColumnById(key.columnIds().get(part))
+                                                .orElseThrow()
+                                                .name())
+                                .set("ORDINAL_POSITION", part + 1L)
+                                .set("POSITION_IN_UNIQUE_CONSTRAINT", part + 1L)
+                                .set(
+                                        "REFERENCED_COLUMN_NAME",
+                                        key.parent().columns().get(part))));
+        return Stream.concat(describeIndexColumns(IndexDefinition::unique), references);
+    }
+
+    Stream<MetadataRow> describeReferences(Catalog catalog) {
+        return table.foreignKeys().stream().map(key -> {
+            ForeignKeyLink link = catalog.findLink(table, key);
+            return describeForeignKey(key)
+                    .set("UNIQUE_CONSTRAINT_CATALOG", CATALOG)
+                    .set(
+                            "UNIQUE_CONSTRAINT_NAME",
+                            link == null
+                                    ? null
+                                    : link.parent()
+                                            .indexes()
+                                            .get(link.parentIndex())
+                                            .name())
+                    .set("MATCH_OPTION", key.matchOption())
+                    .set("UPDATE_RULE", key.onUpdate().toSql())
+                    .set("DELETE_RULE", key.onDelete().toSql());
+        });
+    }
+
+    private MetadataRow describeForeignKey(ForeignKey key) {
+        return createRow()
+                .set("CONSTRAINT_NAME", key.name())
+                .setAll(key.parent().database(), "REFERENCED_TABLE_SCHEMA", "UNIQUE_CONSTRAINT_SCHEMA")
+                .set("REFERENCED_TABLE_NAME", key.parent().table());
     }
 
     Stream<MetadataRow> describeChecks() {

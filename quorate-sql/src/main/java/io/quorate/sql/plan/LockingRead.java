@@ -55,7 +55,11 @@ public record LockingRead(
 
     /** Returns the selected rows in order, each with its row lock. */
     public List<LockedRow> lockRows(TableWrites writes, ExecutionContext context) {
-        long maxRowCount = limit.getEnd(context);
+        return lockRows(writes, context, limit.getEnd(context));
+    }
+
+    /** {@code maxRowCount} replaces {@code limit}. */
+    public List<LockedRow> lockRows(TableWrites writes, ExecutionContext context, long maxRowCount) {
         if (maxRowCount == 0) {
             return List.of();
         }

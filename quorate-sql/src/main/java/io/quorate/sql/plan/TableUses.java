@@ -6,8 +6,10 @@ import io.quorate.base.ErrorCode;
 import io.quorate.base.SqlException;
 import io.quorate.language.expression.Binding;
 import io.quorate.language.runtime.SqlLimits;
+import io.quorate.language.syntax.Statement;
 import io.quorate.language.syntax.TableReference;
 import io.quorate.language.syntax.TableSource;
+import io.quorate.schema.TableDefinition;
 import io.quorate.transaction.TableLayout;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -37,6 +39,21 @@ public final class TableUses {
             uses.add(new TableUse(uses.size(), resolver.get(), requireNonNull(references.get(source))));
             return uses.getLast();
         });
+    }
+
+    /** Adds a table that the statement does not name, and whose rows it locks because of a foreign key. */
+    public TableUse addRelatedUse(TableLayout table, boolean exclusive) {
+        TableDefinition definition = table.getDefinition();
+        TableSource.Named source =
+                new TableSource.Named(definition.database(), definition.name(), definition.name(), false, List.of());
+        uses.add(new TableUse(
+                uses.size(),
+                table,
+                new TableReference(
+                        source,
+                        exclusive ? TableReference.Mode.EXCLUSIVE : TableReference.Mode.SHARED,
+                        Statement.LockWait.WAIT)));
+        return uses.getLast();
     }
 
     public List<TableUse> listUses() {

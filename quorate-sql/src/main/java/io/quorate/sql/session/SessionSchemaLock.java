@@ -40,6 +40,11 @@ final class SessionSchemaLock implements SchemaLock, AutoCloseable {
         }
     }
 
+    @Override
+    public void awaitRelatedTables(List<Long> tableIds) {
+        tableIds.forEach(this::restartIfLocked);
+    }
+
     private void restartIfLocked(long tableId) {
         if (gate.isAccessDelayed(tableId, TableAccess.DDL_STATEMENT, owner)) {
             release();
@@ -49,7 +54,7 @@ final class SessionSchemaLock implements SchemaLock, AutoCloseable {
     }
 
     @Override
-    public void runWithWritesHeld(List<TableDefinition> tables, Runnable action) {
+    public void runWithWritesHeld(List<TableDefinition> tables, List<Long> relatedIds, Runnable action) {
         List<TableHold> holds = new ArrayList<>();
         try {
             if (!tables.isEmpty()) {
@@ -58,6 +63,7 @@ final class SessionSchemaLock implements SchemaLock, AutoCloseable {
                 execution.awaitResult(holds.getFirst().getDrained());
             }
             tables.forEach(table -> holds.add(manager.holdWrites(table.id(), owner)));
+            relatedIds.forEach(tableId -> holds.add(manager.holdCommits(tableId, owner)));
             holds.forEach(hold -> execution.awaitResult(hold.getDrained()));
             action.run();
         } finally {

@@ -45,7 +45,8 @@ public record InsertPlan(
         @Nullable QueryPlan query,
         List<ColumnAssignment> onDuplicate,
         boolean ignore,
-        boolean replace)
+        boolean replace,
+        ForeignKeyPlan foreignKeys)
         implements WritePlan {
     public InsertPlan {
         rows.forEach(assignments -> ColumnAssignment.checkTargets(target.table(), assignments));
@@ -83,7 +84,16 @@ public record InsertPlan(
             throw SqlException.unsupported("a subquery of the target table in an INSERT of several rows");
         }
         return new InsertPlan(
-                target, positions, omittedPositions, rows, query, onDuplicate, statement.ignore(), statement.replace());
+                target,
+                positions,
+                omittedPositions,
+                rows,
+                query,
+                onDuplicate,
+                statement.ignore(),
+                statement.replace(),
+                new ForeignKeyPlan(
+                        target, new ForeignKeyPlan.Writes(true, statement.replace(), onDuplicate), planning));
     }
 
     private static QueryPlan planQuery(

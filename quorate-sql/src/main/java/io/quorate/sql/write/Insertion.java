@@ -2,6 +2,7 @@ package io.quorate.sql.write;
 
 import static java.util.Objects.requireNonNull;
 
+import io.quorate.base.SqlException;
 import io.quorate.language.expression.ClientText;
 import io.quorate.language.runtime.SqlMode;
 import io.quorate.language.runtime.Suspension;
@@ -52,7 +53,7 @@ final class Insertion {
         this.context = context;
         this.rowCount = rowCount;
         this.writes = writes;
-        editor = new RowEditor(writes, context, plan.ignore());
+        editor = new RowEditor(writes, plan.foreignKeys(), context, plan.ignore());
         counterPosition = table.getAutoIncrementPosition();
         assignsCounter = plan.onDuplicate().stream().anyMatch(assignment -> assignment.position() == counterPosition);
         ids = new IdGenerator(writes, context.getAutoIncrementSequence(), plan.query() != null, rowCount);
@@ -167,7 +168,15 @@ final class Insertion {
         ids.recordAttempt();
         TableWrites.Conflict conflict;
         do {
-            conflict = writes.writeRow(null, row, changesDuplicates());
+            try {
+                conflict = editor.writeRow(null, row, changesDuplicates());
+            } catch (SqlException e) {
+                editor.reportViolation(e);
+                recordRowId(row);
+                duplicateCount++;
+                editor.finishRow();
+                return;
+            }
             if (conflict != null && counterPosition >= 0 && generatedId == 0 && plan.query() != null) {
                 // As in InnoDB, even a duplicate row of a query raises the counter.
                 writes.getAutoIncrementCounter().advancePast(row[counterPosition]);
@@ -205,10 +214,12 @@ final class Insertion {
             updateDuplicate(existing, row);
             return true;
         }
-        writes.deleteRow(existing);
-        // MySQL replaces a row in place at the last unique index, and counts no deletion if nothing changes.
-        boolean atLastUniqueIndex = IntStream.range(conflict.indexNumber() + 1, table.getIndexCount())
-                .noneMatch(number -> table.getIndex(number).unique());
+        editor.deleteRow(existing);
+        // MySQL replaces a row in place at the last unique index of a table without children, and counts no deletion if
+        // nothing changes.
+        boolean atLastUniqueIndex = !plan.foreignKeys().isTargetReferenced()
+                && IntStream.range(conflict.indexNumber() + 1, table.getIndexCount())
+                        .noneMatch(number -> table.getIndex(number).unique());
         if (!atLastUniqueIndex) {
             ids.recordAttempt();
         }

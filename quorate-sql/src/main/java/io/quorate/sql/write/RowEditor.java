@@ -13,7 +13,6 @@ import io.quorate.schema.TypeKind;
 import io.quorate.schema.value.Coercion;
 import io.quorate.schema.value.CoercionNotes;
 import io.quorate.schema.value.Temporals;
-import io.quorate.schema.value.ValueFormat;
 import io.quorate.sql.plan.ExecutionContext;
 import io.quorate.transaction.LockedRow;
 import io.quorate.transaction.TableLayout;
@@ -26,10 +25,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Computes the column values of the rows that one statement writes. */
+/** Computes the column values of the rows that one statement changes, and writes them. */
 final class RowEditor {
     /** The effect of assignments on an existing row. */
     enum Outcome {
@@ -42,11 +40,13 @@ final class RowEditor {
     private final TableWrites writes;
     private final ExecutionContext context;
     private final boolean ignore;
+    private final @Nullable ForeignKeyEnforcer enforcer;
     private final Consumer<SqlException> invalidDataHandler;
     private long rowNumber = 1;
     private long rowBytes;
 
-    RowEditor(TableWrites writes, ExecutionContext context, boolean ignore) {
+    RowEditor(TableWrites writes, ForeignKeyPlan foreignKeys, ExecutionContext context, boolean ignore) {
+        enforcer = ForeignKeyEnforcer.createIfNeeded(foreignKeys, context);
         this.table = writes.getTable();
         this.writes = writes;
         this.context = context;
@@ -150,7 +150,13 @@ final class RowEditor {
         if (expressions != null && !checkConstraints(expressions, values)) {
             return Outcome.IGNORED;
         }
-        TableWrites.Conflict conflict = writes.writeRow(current, values, false);
+        TableWrites.Conflict conflict;
+        try {
+            conflict = writeRow(current, values, false);
+        } catch (SqlException e) {
+            reportViolation(e);
+            return Outcome.IGNORED;
+        }
         if (conflict != null) {
             reportDuplicate(conflict, values);
             return Outcome.IGNORED;
@@ -162,16 +168,44 @@ final class RowEditor {
         return Outcome.CHANGED;
     }
 
+    /** Like {@link TableWrites#writeRow}, with the checks and cascades of foreign keys. */
+    TableWrites.@Nullable Conflict writeRow(
+            @Nullable LockedRow previous, @Nullable Object[] values, boolean changesDuplicate) {
+        return enforcer == null
+                ? writes.writeRow(previous, values, changesDuplicate)
+                : enforcer.writeRow(writes, previous, values, changesDuplicate);
+    }
+
+    /** Returns false if IGNORE keeps a row that a foreign key references. */
+    boolean deleteRow(LockedRow row) {
+        try {
+            if (enforcer == null) {
+                writes.deleteRow(row);
+            } else {
+                enforcer.deleteRow(writes, row);
+            }
+            return true;
+        } catch (SqlException e) {
+            reportViolation(e);
+            return false;
+        }
+    }
+
+    /** Throws {@code error}, unless it is the violation of a foreign key that IGNORE makes a warning. */
+    void reportViolation(SqlException error) {
+        if (!ForeignKeyEnforcer.isIgnorable(error)) {
+            throw error;
+        }
+        reportRejectedRow(error);
+    }
+
     /** Throws error 1062, or adds it as a warning under IGNORE. */
     void reportDuplicate(TableWrites.Conflict conflict, @Nullable Object[] values) {
         reportRejectedRow(createDuplicateError(conflict, values));
     }
 
     SqlException createDuplicateError(TableWrites.Conflict conflict, @Nullable Object[] values) {
-        String entry = Arrays.stream(table.getColumnPositions(conflict.indexNumber()))
-                .mapToObj(position -> ValueFormat.describeValue(
-                        values[position], table.getColumn(position).type().scale()))
-                .collect(Collectors.joining("-"));
+        String entry = table.describeKey(conflict.indexNumber(), values);
         return new SqlException(
                 ErrorCode.DUPLICATE_ENTRY,
                 "Duplicate entry '" + entry + "' for key '"

@@ -68,4 +68,14 @@ final class RowSelector {
         }
         return read.lockRows(writes, context);
     }
+
+    /** Returns the LIMIT that ends the scan, or {@link Long#MAX_VALUE} if there is none or it applies to a sort. */
+    long getScanLimit(ExecutionContext context) {
+        return read.ordering() == null ? read.limit().getEnd(context) : Long.MAX_VALUE;
+    }
+
+    /** Repeats {@link #lockRows} with another limit. */
+    List<LockedRow> lockFirstRows(TableWrites writes, ExecutionContext context, long maxRowCount) {
+        return read.lockRows(writes, context, maxRowCount);
+    }
 }

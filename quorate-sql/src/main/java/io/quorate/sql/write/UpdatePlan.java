@@ -18,6 +18,7 @@ public final class UpdatePlan implements WritePlan {
     private final RowSelector selector;
     private final List<ColumnAssignment> assignments;
     private final boolean ignore;
+    private final ForeignKeyPlan foreignKeys;
 
     public UpdatePlan(Statement.Update statement, PlanningContext planning) {
         target = planning.useTable(statement.table());
@@ -29,6 +30,7 @@ public final class UpdatePlan implements WritePlan {
         ColumnAssignment.checkTargets(table, assignments);
         ignore = statement.ignore();
         planning.tables().checkReadsOfTarget(target, 0);
+        foreignKeys = new ForeignKeyPlan(target, new ForeignKeyPlan.Writes(false, false, assignments), planning);
     }
 
     @Override
@@ -39,7 +41,7 @@ public final class UpdatePlan implements WritePlan {
     @Override
     public UpdateResult executeWrite(ExecutionContext context) {
         TableWrites writes = context.getWrites(target);
-        RowEditor editor = new RowEditor(writes, context, ignore);
+        RowEditor editor = new RowEditor(writes, foreignKeys, context, ignore);
         List<LockedRow> rows = selector.lockRows(writes, context);
         int changedCount = 0;
         for (LockedRow row : rows) {

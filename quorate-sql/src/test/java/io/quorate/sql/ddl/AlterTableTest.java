@@ -85,11 +85,9 @@ class AlterTableTest {
                 "ADD c INT AS (amount), ALGORITHM=INSTANT",
                 "ADD c INT DEFAULT (1 + 1)",
                 "ADD c TIMESTAMP CHECK (c >= 0)",
-                "ADD c INT REFERENCES other (id)",
                 "ADD c FLOAT(5,2)",
                 "ADD c POINT",
                 "ADD c CHAR(1) COLLATE utf8mb4_0900_as_cs",
-                "ADD FOREIGN KEY (customer_id) REFERENCES other (id)",
                 "ENGINE=MyISAM",
                 "ORDER BY amount",
                 "PARTITION BY HASH (id)"

@@ -1,15 +1,23 @@
 package io.quorate.store.catalog;
 
+import static java.util.Objects.requireNonNull;
+
 import io.quorate.base.ErrorCode;
 import io.quorate.base.SqlException;
 import io.quorate.schema.DatabaseDefinition;
+import io.quorate.schema.ForeignKey;
+import io.quorate.schema.ForeignKeyLink;
 import io.quorate.schema.TableDefinition;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** The databases and tables at one schema version. Immutable. */
@@ -25,6 +33,9 @@ public final class Catalog {
     private final Map<Long, VersionedTable> tablesById;
     private final Map<String, Map<String, TableDefinition>> tablesByName = new HashMap<>();
 
+    /** The tables with a foreign key, by the database and name of its parent. */
+    private final Map<List<String>, SortedSet<Long>> childIdsByParent = new HashMap<>();
+
     public Catalog(long schemaVersion, Map<String, DatabaseDefinition> databases, Map<Long, VersionedTable> tables) {
         this.schemaVersion = schemaVersion;
         this.databases = new TreeMap<>(databases);
@@ -34,6 +45,12 @@ public final class Catalog {
             tablesByName
                     .computeIfAbsent(definition.database(), _ -> new TreeMap<>())
                     .put(definition.name(), definition);
+            for (ForeignKey key : definition.foreignKeys()) {
+                childIdsByParent
+                        .computeIfAbsent(
+                                List.of(key.parent().database(), key.parent().table()), _ -> new TreeSet<>())
+                        .add(definition.id());
+            }
         }
     }
 
@@ -94,5 +111,37 @@ public final class Catalog {
 
     public Map<Long, VersionedTable> getVersionedTables() {
         return tablesById;
+    }
+
+    public boolean hasForeignKeys() {
+        return !childIdsByParent.isEmpty();
+    }
+
+    /** Returns null if the parent of {@code key} does not exist. A self-reference resolves to {@code child} itself. */
+    public @Nullable ForeignKeyLink findLink(TableDefinition child, ForeignKey key) {
+        TableDefinition parent = key.referencesTable(child)
+                ? child
+                : findTable(key.parent().database(), key.parent().table());
+        return parent == null ? null : ForeignKeyLink.resolveKey(child, key, parent);
+    }
+
+    /** Returns the tables that have a foreign key with the name of {@code parent}, ordered by id. */
+    public List<TableDefinition> listChildren(TableDefinition parent) {
+        return childIdsByParent
+                .getOrDefault(List.of(parent.database(), parent.name()), Collections.emptySortedSet())
+                .stream()
+                .map(id -> requireNonNull(findTable(id)))
+                .toList();
+    }
+
+    /** Returns the foreign keys that reference {@code parent}, in InnoDB's order: by database and name. */
+    public List<ForeignKeyLink> listLinksTo(TableDefinition parent) {
+        return listChildren(parent).stream()
+                .flatMap(child -> child.foreignKeys().stream()
+                        .filter(key -> key.referencesTable(parent))
+                        .map(key -> ForeignKeyLink.resolveKey(child, key, parent)))
+                .sorted(Comparator.comparing(
+                        link -> link.child().database() + "/" + link.key().name()))
+                .toList();
     }
 }

@@ -3,6 +3,7 @@ package io.quorate.store.catalog;
 import io.quorate.base.ErrorCode;
 import io.quorate.base.SqlException;
 import io.quorate.schema.DatabaseDefinition;
+import io.quorate.schema.ForeignKeyLink;
 import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.TableDefinition;
 import io.quorate.store.catalog.Catalog.VersionedTable;
@@ -17,6 +18,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 
 /** Derives the next catalog without side effects. An invalid change throws {@code SqlException}. */
 public final class CatalogEditor {
@@ -24,6 +29,7 @@ public final class CatalogEditor {
     private final Map<String, DatabaseDefinition> databases = new HashMap<>();
     private final Map<Long, VersionedTable> tables;
     private final Map<Long, Long> autoIncrements = new HashMap<>();
+    private final Set<Long> dependentIds = new TreeSet<>();
     private long lastId;
 
     /** {@code lastId} is the highest table or keyspace id assigned so far. */
@@ -32,6 +38,11 @@ public final class CatalogEditor {
         this.tables = new HashMap<>(catalog.getVersionedTables());
         this.lastId = lastId;
         catalog.listDatabases().forEach(database -> databases.put(database.name(), database));
+    }
+
+    /** Returns an editor for a prediction, whose new ids are not the ones that apply assigns. */
+    public static CatalogEditor createTrial(Catalog catalog) {
+        return new CatalogEditor(catalog, Long.MAX_VALUE / 2);
     }
 
     public void applyChange(CatalogChange change) {
@@ -45,14 +56,63 @@ public final class CatalogEditor {
             case CreateTable(TableDefinition table, long autoIncrement) -> createTable(table, autoIncrement);
             case DropTable(long tableId) -> removeTable(tableId);
             case TruncateTable(long tableId) -> createTable(removeTable(tableId), 0);
-            case RenameTable(long tableId, String database, String name) ->
-                addTable(removeTable(tableId).withName(database, name), 0);
+            case RenameTable(long tableId, String database, String name) -> {
+                TableDefinition source = removeTable(tableId);
+                addChangedTable(source, source.withName(database, name), 0);
+            }
         }
     }
 
     public void replaceTable(TableDefinition table, long autoIncrement) {
-        removeTable(table.id());
-        addTable(table, autoIncrement);
+        addChangedTable(removeTable(table.id()), table, autoIncrement);
+        linkForeignKeys();
+    }
+
+    private void addChangedTable(TableDefinition source, TableDefinition target, long autoIncrement) {
+        editTables(child -> child.followParent(source, target));
+        addTable(target, autoIncrement);
+    }
+
+    /**
+     * Ends a series of {@link #applyChange} calls. Throws unless each foreign key of or to a changed table fits its parent, if
+     * that exists, and sets {@link ForeignKey#isWidened}.
+     */
+    public void linkForeignKeys() {
+        if (tables.values().stream()
+                .allMatch(table -> table.definition().foreignKeys().isEmpty())) {
+            return;
+        }
+        Catalog catalog = buildCatalog();
+        editTables(child -> child.editForeignKeys(key -> {
+            TableDefinition parent =
+                    catalog.findTable(key.parent().database(), key.parent().table());
+            return parent != null && (isChanged(catalog, parent) || isChanged(catalog, child))
+                    ? key.withWidened(
+                            ForeignKeyLink.resolveKey(child, key, parent).isWidened())
+                    : key;
+        }));
+    }
+
+    private boolean isChanged(Catalog catalog, TableDefinition table) {
+        return catalog.getLayoutVersion(table.id()) == schemaVersion;
+    }
+
+    /** The order of the tables decides which error every node reports. */
+    private void editTables(UnaryOperator<TableDefinition> edit) {
+        for (VersionedTable table : new TreeMap<>(tables).values()) {
+            TableDefinition edited = edit.apply(table.definition());
+            if (!edited.equals(table.definition())) {
+                tables.put(edited.id(), new VersionedTable(edited, schemaVersion));
+                if (table.layoutVersion() != schemaVersion) {
+                    dependentIds.add(edited.id());
+                }
+            }
+        }
+    }
+
+    /** Returns the tables that have changed only because their foreign keys follow a parent. */
+    public List<Long> listDependentIds() {
+        return List.copyOf(dependentIds);
     }
 
     public Catalog buildCatalog() {
@@ -115,6 +175,7 @@ public final class CatalogEditor {
     }
 
     private TableDefinition removeTable(long tableId) {
+        dependentIds.remove(tableId);
         VersionedTable table = tables.remove(tableId);
         if (table == null) {
             throw new SqlException(

@@ -1,10 +1,15 @@
 package io.quorate.store.catalog;
 
+import static java.util.Objects.requireNonNull;
+
 import io.quorate.base.ByteReader;
 import io.quorate.base.ByteWriter;
 import io.quorate.schema.DatabaseDefinition;
 import io.quorate.schema.DefinitionCodec;
+import io.quorate.schema.ForeignKey;
+import io.quorate.schema.TableDefinition;
 import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +24,12 @@ public record CatalogTransition(
         List<DatabaseDefinition> addedDatabases,
         List<TableLayout> removedTables,
         List<TableLayout> addedTables,
-        @Nullable CutOver cutOver) {
+        @Nullable CutOver cutOver,
+        Dependents dependents) {
+
+    /** The length of the name of a time zone, which otherwise follows, never starts with this byte. */
+    private static final int DEPENDENTS_MARKER = 0;
+
     /**
      * The inputs of a migration that its two definitions do not show.
      *
@@ -27,6 +37,15 @@ public record CatalogTransition(
      * @param autoIncrement its AUTO_INCREMENT option, or 0
      */
     public record CutOver(ZoneId zone, long autoIncrement) {}
+
+    /**
+     * The removed and added tables in which only foreign keys have followed their parents.
+     *
+     * @param statementCount the number of those keys whose {@link ForeignKey#isWidened} has changed
+     */
+    public record Dependents(List<Long> tableIds, int statementCount) {
+        static final Dependents NONE = new Dependents(List.of(), 0);
+    }
 
     /** Identifies one definition of a table, as the header of a write entry does. */
     public record TableLayout(long tableId, long layoutVersion) {}
@@ -37,12 +56,43 @@ public record CatalogTransition(
                 subtractDatabases(next, previous),
                 subtractTables(previous, next),
                 subtractTables(next, previous),
-                cutOver);
+                cutOver,
+                findDependents(previous, next));
+    }
+
+    private static Dependents findDependents(Catalog previous, Catalog next) {
+        List<Long> tableIds = new ArrayList<>();
+        int statementCount = 0;
+        for (TableLayout layout : subtractTables(previous, next)) {
+            TableDefinition source = requireNonNull(previous.findTable(layout.tableId()));
+            TableDefinition target = next.findTable(layout.tableId());
+            if (target != null && !target.equals(source) && omitParents(target).equals(omitParents(source))) {
+                tableIds.add(layout.tableId());
+                for (ForeignKey key : target.foreignKeys()) {
+                    statementCount += key.isWidened()
+                                    == source.findForeignKey(key.name())
+                                            .orElseThrow()
+                                            .isWidened()
+                            ? 0
+                            : 1;
+                }
+            }
+        }
+        return new Dependents(List.copyOf(tableIds), statementCount);
+    }
+
+    private static TableDefinition omitParents(TableDefinition table) {
+        return table.editForeignKeys(
+                key -> key.withParent(new ForeignKey.Parent("", "", List.of())).withWidened(false));
     }
 
     /** Returns how many DDL statements have this effect. Only an import creates several objects in one entry. */
     public int countStatements() {
-        return removedTables.isEmpty() ? Math.max(1, addedDatabases.size() + addedTables.size()) : 1;
+        int dependentCount = dependents.tableIds().size();
+        return dependents.statementCount()
+                + (removedTables.size() == dependentCount
+                        ? Math.max(1, addedDatabases.size() + addedTables.size() - dependentCount)
+                        : 1);
     }
 
     private static List<DatabaseDefinition> subtractDatabases(Catalog catalog, Catalog other) {
@@ -70,6 +120,11 @@ public record CatalogTransition(
                 writer.writeVarLong(layout.layoutVersion());
             });
         }
+        if (!dependents.tableIds().isEmpty()) {
+            writer.writeByte(DEPENDENTS_MARKER);
+            writer.writeList(dependents.tableIds(), writer::writeVarLong);
+            writer.writeVarInt(dependents.statementCount());
+        }
         if (cutOver != null) {
             writer.writeString(cutOver.zone().getId());
             writer.writeVarLong(cutOver.autoIncrement());
@@ -79,12 +134,18 @@ public record CatalogTransition(
 
     public static CatalogTransition decode(byte[] record) {
         ByteReader reader = new ByteReader(record);
-        return new CatalogTransition(
-                readDatabases(reader),
-                readDatabases(reader),
-                readLayouts(reader),
-                readLayouts(reader),
-                reader.hasRemaining() ? new CutOver(ZoneId.of(reader.readString()), reader.readVarLong()) : null);
+        List<DatabaseDefinition> removedDatabases = readDatabases(reader);
+        List<DatabaseDefinition> addedDatabases = readDatabases(reader);
+        List<TableLayout> removedTables = readLayouts(reader);
+        List<TableLayout> addedTables = readLayouts(reader);
+        Dependents dependents = Dependents.NONE;
+        if (reader.hasRemaining() && record[reader.position()] == DEPENDENTS_MARKER) {
+            reader.skip(1);
+            dependents = new Dependents(reader.readList(reader::readVarLong), reader.readVarInt());
+        }
+        CutOver cutOver =
+                reader.hasRemaining() ? new CutOver(ZoneId.of(reader.readString()), reader.readVarLong()) : null;
+        return new CatalogTransition(removedDatabases, addedDatabases, removedTables, addedTables, cutOver, dependents);
     }
 
     private static List<DatabaseDefinition> readDatabases(ByteReader reader) {

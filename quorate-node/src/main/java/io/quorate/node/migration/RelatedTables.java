@@ -1,0 +1,52 @@
+package io.quorate.node.migration;
+
+import io.quorate.base.SqlException;
+import io.quorate.migration.MigrationPlan;
+import io.quorate.migration.MigrationSpec;
+import io.quorate.schema.TableDefinition;
+import io.quorate.store.catalog.Catalog;
+import io.quorate.store.catalog.CatalogEditor;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * The other tables that a cut-over holds because of foreign keys.
+ *
+ * @param parentIds the parents of the validated keys. Their open transactions have not checked those keys, and so must end.
+ * @param dependentIds the children whose definitions the cut-over changes
+ */
+record RelatedTables(List<Long> parentIds, List<Long> dependentIds) {
+    static final RelatedTables NONE = new RelatedTables(List.of(), List.of());
+
+    static RelatedTables findTables(Catalog catalog, MigrationSpec spec, MigrationPlan plan) {
+        long tableId = plan.source().id();
+        List<Long> parentIds = spec.listValidatedKeys(plan).stream()
+                .map(key ->
+                        catalog.findTable(key.parent().database(), key.parent().table()))
+                .filter(Objects::nonNull)
+                .map(TableDefinition::id)
+                .filter(id -> id != tableId)
+                .distinct()
+                .toList();
+        return new RelatedTables(
+                parentIds,
+                listDependentIds(catalog, plan).stream()
+                        .filter(id -> !parentIds.contains(id))
+                        .toList());
+    }
+
+    /** Returns the children whose definitions the cut-over changes, also those that are parents. */
+    static List<Long> listDependentIds(Catalog catalog, MigrationPlan plan) {
+        if (!catalog.hasForeignKeys()) {
+            return List.of();
+        }
+        CatalogEditor trial = CatalogEditor.createTrial(catalog);
+        try {
+            trial.replaceTable(plan.target(), 0);
+            return trial.listDependentIds();
+        } catch (SqlException _) {
+            // Apply rolls the migration back with the same error.
+            return List.of();
+        }
+    }
+}

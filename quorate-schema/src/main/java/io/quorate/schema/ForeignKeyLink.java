@@ -1,0 +1,168 @@
+package io.quorate.schema;
+
+import io.quorate.base.ErrorCode;
+import io.quorate.base.SqlException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.stream.IntStream;
+
+/**
+ * A foreign key with both of its tables. Equal values of the two column lists have equal bytes in the two indexes, apart
+ * from the direction of a part.
+ *
+ * @param childIndex the position of an index of {@code child} that starts with the key's columns
+ * @param parentIndex the position of a unique index of {@code parent} on exactly the referenced columns
+ */
+public record ForeignKeyLink(
+        ForeignKey key, TableDefinition child, int childIndex, TableDefinition parent, int parentIndex) {
+
+    /** Throws MySQL's error if {@code parent} lacks the referenced columns, their types or their unique index. */
+    public static ForeignKeyLink resolveKey(TableDefinition child, ForeignKey key, TableDefinition parent) {
+        List<Integer> parentColumnIds = new ArrayList<>();
+        for (String name : key.parent().columns()) {
+            int position = parent.findColumnPosition(name);
+            if (position < 0) {
+                throw createMissingError(ErrorCode.MISSING_PARENT_COLUMN, "column '" + name + "'", key);
+            }
+            Column referenced = parent.columns().get(position);
+            checkNotVirtual(key, referenced);
+            Column referencing = child.findColumnById(key.columnIds().get(parentColumnIds.size()))
+                    .orElseThrow();
+            if (!areCompatible(referencing.type(), referenced.type())) {
+                throw createIncompatibilityError(key, referencing, name, "");
+            }
+            parentColumnIds.add(referenced.id());
+        }
+        int parentIndex = findParentIndex(parent, parentColumnIds);
+        if (parentIndex < 0) {
+            throw createMissingError(ErrorCode.MISSING_PARENT_KEY, "unique key", key);
+        }
+        return new ForeignKeyLink(key, child, key.findChildIndex(child), parent, parentIndex);
+    }
+
+    /** Returns the position of the first unique index of {@code parent} on exactly the whole columns, or -1. */
+    public static int findParentIndex(TableDefinition parent, List<Integer> columnIds) {
+        return IntStream.range(0, parent.indexes().size())
+                .filter(number -> parent.indexes().get(number).isUniqueKeyOf(columnIds))
+                .findFirst()
+                .orElse(-1);
+    }
+
+    /** Throws error 3733 if {@code column} is VIRTUAL. */
+    public static void checkNotVirtual(ForeignKey key, Column column) {
+        if (column.isVirtual()) {
+            throw new SqlException(
+                    ErrorCode.FOREIGN_KEY_VIRTUAL_COLUMN,
+                    "Foreign key '%s' uses virtual column '%s' which is not supported."
+                            .formatted(key.name(), column.name()));
+        }
+    }
+
+    public List<Column> listChildColumns() {
+        return child.getIndexColumns(child.indexes().get(childIndex))
+                .subList(0, key.columnIds().size());
+    }
+
+    public List<Column> listParentColumns() {
+        return parent.getIndexColumns(parent.indexes().get(parentIndex));
+    }
+
+    public boolean isSelfReference() {
+        return key.referencesTable(child);
+    }
+
+    /** See {@link ForeignKey#isWidened}. */
+    public boolean isWidened() {
+        return findWidenedPart().isPresent();
+    }
+
+    /** Throws error 3780 if the link {@link #isWidened}. */
+    public void checkNotWidened() {
+        findWidenedPart().ifPresent(part -> {
+            throw createIncompatibilityError(
+                    key,
+                    listChildColumns().get(part),
+                    key.parent().columns().get(part),
+                    " To widen the child's column first, use 'quorate migration start' or foreign_key_checks=0.");
+        });
+    }
+
+    private OptionalInt findWidenedPart() {
+        List<Column> childColumns = listChildColumns();
+        List<Column> parentColumns = listParentColumns();
+        return IntStream.range(0, childColumns.size())
+                .filter(part -> isWiderInteger(
+                        childColumns.get(part).type(), parentColumns.get(part).type()))
+                .findFirst();
+    }
+
+    private static boolean isWiderInteger(ColumnType child, ColumnType parent) {
+        return isPlainInteger(child)
+                && isPlainInteger(parent)
+                && child.kind().getByteWidth() > parent.kind().getByteWidth()
+                && (parent.unsigned() || !child.unsigned());
+    }
+
+    private static boolean isPlainInteger(ColumnType type) {
+        return type.kind().isInteger() && !type.kind().isBitOrYear();
+    }
+
+    /** Throws error 1235 for the pairs that InnoDB accepts and then compares as the bytes of two different formats. */
+    private static boolean areCompatible(ColumnType child, ColumnType parent) {
+        if (isPlainInteger(child) && isPlainInteger(parent)) {
+            return isWiderInteger(child, parent)
+                    || (child.kind() == parent.kind() && child.unsigned() == parent.unsigned());
+        }
+        if (child.kind().isString() && parent.kind().isString()) {
+            return child.collation() == parent.collation();
+        }
+        if (child.equals(parent)) {
+            return true;
+        }
+        if (child.kind() == parent.kind()
+                && child.kind().isEnumOrSet()
+                && (Collections.indexOfSubList(child.enumValues(), parent.enumValues()) == 0
+                        || Collections.indexOfSubList(parent.enumValues(), child.enumValues()) == 0)) {
+            return true;
+        }
+        if (child.kind() == parent.kind()
+                || (isStoredAsBinary(child) && isStoredAsBinary(parent))
+                || (getUnsignedWidth(child) > 0 && getUnsignedWidth(child) == getUnsignedWidth(parent))) {
+            throw SqlException.unsupported("a foreign key from %s to %s".formatted(child.toSql(), parent.toSql()));
+        }
+        return false;
+    }
+
+    private static boolean isStoredAsBinary(ColumnType type) {
+        TypeKind kind = type.kind();
+        return kind.isBinary()
+                || kind == TypeKind.DECIMAL
+                || kind == TypeKind.BIT
+                || (kind.isTemporal() && kind != TypeKind.DATE);
+    }
+
+    /** Returns the bytes of the unsigned integer as which InnoDB stores a short ENUM, SET or YEAR, or 0 for other types. */
+    private static int getUnsignedWidth(ColumnType type) {
+        if (type.kind().isEnumOrSet() || type.kind() == TypeKind.YEAR) {
+            return 1;
+        }
+        return isPlainInteger(type) && type.unsigned() ? type.kind().getByteWidth() : 0;
+    }
+
+    private static SqlException createIncompatibilityError(
+            ForeignKey key, Column referencing, String referenced, String advice) {
+        return new SqlException(
+                ErrorCode.INCOMPATIBLE_FOREIGN_KEY_COLUMNS,
+                "Referencing column '%s' and referenced column '%s' in foreign key constraint '%s' are incompatible.%s"
+                        .formatted(referencing.name(), referenced, key.name(), advice));
+    }
+
+    private static SqlException createMissingError(ErrorCode code, String object, ForeignKey key) {
+        return new SqlException(
+                code,
+                "Failed to add the foreign key constraint. Missing %s for constraint '%s' in the referenced table '%s'"
+                        .formatted(object, key.name(), key.parent().table()));
+    }
+}
