@@ -30,6 +30,11 @@ public record ColumnChange(Column source, Column target) {
                 && fitsEveryValue();
     }
 
+    /** Like {@link #acceptsEveryValue}, for the conversions that only copy a field or widen a number. */
+    boolean cannotFail() {
+        return keepsFields() || (acceptsEveryValue() && keepsNumericValues() && isOrderPreservingWidening());
+    }
+
     public boolean addsAutoIncrement() {
         return target.isAutoIncrement() && !source.isAutoIncrement();
     }

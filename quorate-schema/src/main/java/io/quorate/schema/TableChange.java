@@ -49,6 +49,15 @@ public record TableChange(TableDefinition source, TableDefinition target) {
                 .findFirst();
     }
 
+    /** Returns whether every row that the source can hold converts without loss, and to a primary key of its own. */
+    public boolean convertsEveryRow() {
+        return getPrimaryKeyEffect().keepsOrder()
+                && target.indexes().stream().noneMatch(this::containsRowNumber)
+                && !addsColumnWithoutValue()
+                && !evaluatesExpressions()
+                && listColumnChanges().allMatch(ColumnChange::cannotFail);
+    }
+
     /** Returns the effect on the primary key, which may have different columns in the two layouts. */
     public KeyEffect getPrimaryKeyEffect() {
         if (containsRowNumber(target.primaryKey())) {

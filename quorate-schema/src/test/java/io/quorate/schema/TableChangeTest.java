@@ -39,6 +39,12 @@ class TableChangeTest {
             if (change.keepsFields()) {
                 assertThat(encodeField(target, converted)).as("%s", change).isEqualTo(encodeField(source, value));
             }
+            if (change.cannotFail()) {
+                assertThat(converted).as("%s", change).isNotNull();
+                assertThat(change.mayLoseInformation(ZoneOffset.UTC))
+                        .as("%s", change)
+                        .isFalse();
+            }
             if (converted != null) {
                 targetKeysBySourceKey.put(encodeKey(source, value), encodeKey(target, converted));
                 if (change.isReversible()) {
@@ -97,6 +103,7 @@ class TableChangeTest {
             try {
                 expectedRow = convertValues(expectedRow, change);
             } catch (SqlException expectedError) {
+                assertThat(change.convertsEveryRow()).as("%s", change).isFalse();
                 assertThatThrownBy(() -> convertRow(sourceRow, change)).hasMessage(expectedError.getMessage());
                 continue;
             }

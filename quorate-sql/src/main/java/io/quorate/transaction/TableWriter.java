@@ -57,6 +57,9 @@ final class TableWriter {
     /** False while the transaction has taken only shared locks in the table. Set under the gate's monitor. */
     boolean exclusive;
 
+    /** True once the transaction's entry is queued for the log. */
+    volatile boolean isSubmitted;
+
     private final AtomicReference<State> state = new AtomicReference<>(State.OPEN);
 
     /** A removed writer keeps this link, because a traversal may still be at it. */

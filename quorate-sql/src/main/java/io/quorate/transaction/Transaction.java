@@ -397,6 +397,8 @@ public final class Transaction {
         Commit commit = new Commit(executor, trace);
         // Started before the submission, so that a step-down either refuses the entry or ends the timer.
         CompletableFuture<Boolean> timer = startReplyTimer(commit);
+        // A large transaction finishes on a worker, which no hold may have to await after it has appended its entry.
+        boolean finishesPromptly = !isLarge();
         // The monitor keeps finishCommit from running before the release when a worker thread commits.
         synchronized (this) {
             manager.commitService.submit(epoch, payload, commit);
@@ -404,6 +406,11 @@ public final class Transaction {
                 manager.commitService.flushEntries();
             }
             locks.releaseLocks(commit.pending);
+        }
+        if (finishesPromptly) {
+            for (TableWrites writes : tables) {
+                getGate().recordSubmission(writes.writer);
+            }
         }
         closeSnapshot();
         if (timer == null) {

@@ -60,6 +60,11 @@ public final class TransactionManager {
             }
 
             @Override
+            public CompletableFuture<@Nullable Void> getSubmitted() {
+                return hold.getSubmitted();
+            }
+
+            @Override
             public void discardAutoIncrementCounter() {
                 state.counters().remove(tableId);
             }

@@ -37,6 +37,8 @@ public final class WriteGate {
         private final @Nullable LockOwner owner;
 
         private final Set<TableWriter> earlierWriters = new HashSet<>();
+        private final Set<TableWriter> unsubmittedWriters = new HashSet<>();
+        private final CompletableFuture<@Nullable Void> submitted = new CompletableFuture<>();
         private final CompletableFuture<@Nullable Void> drained = new CompletableFuture<>();
         private final CompletableFuture<@Nullable Void> released = new CompletableFuture<>();
 
@@ -58,6 +60,11 @@ public final class WriteGate {
         @Override
         public CompletableFuture<@Nullable Void> getDrained() {
             return drained;
+        }
+
+        @Override
+        public CompletableFuture<@Nullable Void> getSubmitted() {
+            return submitted;
         }
 
         @Override
@@ -87,14 +94,30 @@ public final class WriteGate {
                 for (TableWriter writer = writers.getNewest(); writer != null; writer = writer.getOlder()) {
                     if (coversTable(writer.tableId) && kind.awaitsWriter(writer)) {
                         earlierWriters.add(writer);
+                        if (!writer.isSubmitted) {
+                            unsubmittedWriters.add(writer);
+                        }
                     }
                 }
-                if (!earlierWriters.isEmpty()) {
-                    return null;
-                }
             }
-            drained.complete(null);
+            completeReachedStages();
             return null;
+        }
+
+        /** Call it without the gate's monitor, and only once the hold has begun. */
+        private void completeReachedStages() {
+            boolean isSubmitted;
+            boolean isDrained;
+            synchronized (WriteGate.this) {
+                isSubmitted = unsubmittedWriters.isEmpty();
+                isDrained = earlierWriters.isEmpty();
+            }
+            if (isSubmitted) {
+                submitted.complete(null);
+            }
+            if (isDrained) {
+                drained.complete(null);
+            }
         }
 
         void beginSchemaChange(@Nullable LockOwner session) {
@@ -120,11 +143,21 @@ public final class WriteGate {
 
         void removeWriter(TableWriter writer) {
             synchronized (WriteGate.this) {
-                if (!earlierWriters.remove(writer) || !earlierWriters.isEmpty()) {
+                if (!earlierWriters.remove(writer)) {
+                    return;
+                }
+                unsubmittedWriters.remove(writer);
+            }
+            completeReachedStages();
+        }
+
+        void recordSubmission(TableWriter writer) {
+            synchronized (WriteGate.this) {
+                if (!unsubmittedWriters.remove(writer)) {
                     return;
                 }
             }
-            drained.complete(null);
+            completeReachedStages();
         }
 
         /** The session of a committing writer may already wait in its next transaction. */
@@ -305,6 +338,15 @@ public final class WriteGate {
     /** Returns whether a writer, which is in the state COMMITTING, may submit its entry. */
     boolean mayCommit(TableWriter writer) {
         return findBlocker(writer.tableId, TableAccess.COMMIT, writer.owner) == null;
+    }
+
+    /** Records that the entry of {@code writer} precedes every entry that is submitted from now on. */
+    void recordSubmission(TableWriter writer) {
+        // Set before the holds are read, so that a hold that is just beginning either sees it or is seen.
+        writer.isSubmitted = true;
+        for (Hold hold : holds) {
+            hold.recordSubmission(writer);
+        }
     }
 
     /** Makes a writer that has submitted nothing open again. */

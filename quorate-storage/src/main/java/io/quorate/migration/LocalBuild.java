@@ -66,14 +66,15 @@ final class LocalBuild {
     }
 
     void openBuilder() {
-        builder = builderFactory.apply(new ShadowPlan(
-                stage.buildId(),
-                stage.plan().source(),
-                stage.plan().target(),
-                zone,
-                stage.plan().selectValueCheck(),
-                conversionVersion));
+        builder = builderFactory.apply(createShadowPlan());
         setControls(controls);
+    }
+
+    /** Thread-safe. */
+    ShadowPlan createShadowPlan() {
+        MigrationPlan plan = stage.plan();
+        return new ShadowPlan(
+                stage.buildId(), plan.source(), plan.target(), zone, plan.selectValueCheck(), conversionVersion);
     }
 
     /** Times the build, which must not have been resumed from an earlier process. */

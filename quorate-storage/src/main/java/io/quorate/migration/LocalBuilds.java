@@ -200,6 +200,13 @@ public final class LocalBuilds implements AutoCloseable {
                         _ -> findBuild(stage).filter(LocalBuild::confirmReady).isPresent());
     }
 
+    /** Returns whether {@code stage} has a build that {@linkplain ShadowPlan#isConflictFree stays ready}. */
+    public boolean isConflictFree(Stage.Running stage) {
+        return findBuild(stage)
+                .filter(build -> build.createShadowPlan().isConflictFree())
+                .isPresent();
+    }
+
     /** Completes with up to {@code limit} conflicts that hold on the current data. */
     public CompletableFuture<List<Conflict>> findConflicts(Stage.Running stage, int limit) {
         return applyExecutor.submit(_ -> findBuild(stage)

@@ -10,7 +10,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Commits DDL and migration entries. No method blocks, and futures fail with {@code SqlException}. Thread-safe. */
@@ -85,9 +87,36 @@ final class EntryCommitter {
                 action);
     }
 
-    /** A large transaction is applied before the hold begins, so that the held writes do not wait for it. */
+    /**
+     * Like {@link #runCutOver} for a build, but {@code action} gets a future that completes once the earlier writes are
+     * submitted. After its success the hold lasts until they have ended, because their pending rows have the old layout.
+     */
+    CompletableFuture<@Nullable Void> runPipelinedCutOver(MigrationPlan plan, HeldAction action) {
+        return runWithHold(
+                () -> engine.get().holdWrites(plan.source().id()),
+                plan.hasRule(MigrationPlan.Rule.RESET_AUTO_INCREMENT),
+                hold -> action.runWhileHeld(hold.getSubmitted()).thenCompose(_ -> hold.getDrained()));
+    }
+
     private CompletableFuture<@Nullable Void> runWhenDrained(
             Supplier<TableHold> holdOpener, RelatedTables related, boolean resetsCounter, HeldAction action) {
+        return runWithHold(holdOpener, resetsCounter, hold -> {
+            List<TableHold> holds = new ArrayList<>();
+            related.parentIds().forEach(tableId -> holds.add(engine.get().holdWrites(tableId)));
+            related.dependentIds().forEach(tableId -> holds.add(engine.get().holdCommits(tableId)));
+            CompletableFuture<?>[] drains = Stream.concat(Stream.of(hold), holds.stream())
+                    .map(TableHold::getDrained)
+                    .toArray(CompletableFuture<?>[]::new);
+            return action.runWhileHeld(CompletableFuture.allOf(drains))
+                    .whenComplete((_, _) -> holds.forEach(TableHold::close));
+        });
+    }
+
+    /** A large transaction is applied before the hold begins, so that the held writes do not wait for it. */
+    private CompletableFuture<@Nullable Void> runWithHold(
+            Supplier<TableHold> holdOpener,
+            boolean resetsCounter,
+            Function<TableHold, CompletableFuture<@Nullable Void>> action) {
         TableHold largeCommits = engine.get().holdLargeCommits();
         return largeCommits
                 .getDrained()
@@ -95,19 +124,12 @@ final class EntryCommitter {
                     // LOCK TABLES can delay the holds without limit.
                     AFTER_LARGE_COMMIT_TIMEOUT.execute(largeCommits::close);
                     TableHold hold = holdOpener.get();
-                    List<TableHold> holds = new ArrayList<>(List.of(hold));
-                    related.parentIds()
-                            .forEach(tableId -> holds.add(engine.get().holdWrites(tableId)));
-                    related.dependentIds()
-                            .forEach(tableId -> holds.add(engine.get().holdCommits(tableId)));
-                    return action.runWhileHeld(CompletableFuture.allOf(
-                                    holds.stream().map(TableHold::getDrained).toArray(CompletableFuture<?>[]::new)))
-                            .whenComplete((_, failure) -> {
-                                if (resetsCounter && failure == null) {
-                                    hold.discardAutoIncrementCounter();
-                                }
-                                holds.forEach(TableHold::close);
-                            });
+                    return action.apply(hold).whenComplete((_, failure) -> {
+                        if (resetsCounter && failure == null) {
+                            hold.discardAutoIncrementCounter();
+                        }
+                        hold.close();
+                    });
                 })
                 .whenComplete((_, _) -> largeCommits.close());
     }

@@ -3,8 +3,12 @@ package io.quorate.node.migration;
 import static io.quorate.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorate.migration.MigrationPlan;
+import io.quorate.schema.TableChange;
+import io.quorate.schema.TableDefinition;
 import io.quorate.sql.TestEngine;
 import io.quorate.sql.TestSession;
+import io.quorate.transaction.TableHold;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -37,6 +41,49 @@ class WriteHoldTest {
             assertThat(smallReply.join().getSummary()).isEqualTo("ok 1");
             assertThat(large.execute("DELETE FROM t")).isEqualTo("ok 3");
         }
+    }
+
+    @Test
+    void letsAPipelinedCutOverFollowWritesThatAreNotCommittedYet(@TempDir Path directory) {
+        try (TestEngine engine = new TestEngine(directory)) {
+            engine.openSession().executeAll("CREATE TABLE t (id INT PRIMARY KEY)");
+            engine.getLog().pauseCommits();
+            var earlierReply = engine.openSession().startStatement("INSERT INTO t VALUES (1)");
+            waitUntil("the earlier entry is submitted", () -> engine.getLog().getPendingCount() == 1);
+            CompletableFuture<Boolean> actionStart = new CompletableFuture<>();
+
+            CompletableFuture<Void> cutOver = new EntryCommitter(engine.getLog(), engine::getEngine)
+                    .runPipelinedCutOver(
+                            createPlan(engine), submitted -> submitted.thenRun(() -> actionStart.complete(true)));
+
+            waitUntil("the cut-over may append its entry", actionStart::isDone);
+            assertThat(cutOver).isNotDone();
+            assertThat(engine.getEngine().hasTableHolds()).isTrue();
+            engine.getLog().resumeCommits();
+            cutOver.join();
+            assertThat(earlierReply.join().getSummary()).isEqualTo("ok 1");
+            assertThat(engine.getEngine().hasTableHolds()).isFalse();
+        }
+    }
+
+    @Test
+    void abortsAnOpenTransactionBeforeAPipelinedCutOverAppendsItsEntry(@TempDir Path directory) {
+        try (TestEngine engine = new TestEngine(directory)) {
+            TestSession open = engine.openSession();
+            open.executeAll("CREATE TABLE t (id INT PRIMARY KEY)", "BEGIN", "INSERT INTO t VALUES (1)");
+            long tableId = engine.getStore().getCatalog().getTable("test", "t").id();
+
+            try (TableHold hold = engine.getEngine().holdWrites(tableId)) {
+                hold.getSubmitted().join();
+
+                assertThat(open.execute("COMMIT")).contains("1213");
+            }
+        }
+    }
+
+    private static MigrationPlan createPlan(TestEngine engine) {
+        TableDefinition table = engine.getStore().getCatalog().getTable("test", "t");
+        return new MigrationPlan(1, table, new TableChange(table, table).planTarget(true), 0);
     }
 
     @Test

@@ -11,9 +11,11 @@ import io.quorate.migration.MigrationPlan;
 import io.quorate.migration.MigrationSpec;
 import io.quorate.migration.Stage;
 import io.quorate.platform.Threads;
+import io.quorate.schema.ConversionVersion;
 import io.quorate.schema.DatabaseDefinition;
 import io.quorate.schema.TableChange;
 import io.quorate.schema.TableDefinition;
+import io.quorate.schema.codec.ValueCheck;
 import io.quorate.sql.ddl.AlterPlan;
 import io.quorate.sql.ddl.DdlParser;
 import io.quorate.store.ApplyResult;
@@ -183,7 +185,12 @@ class MigrationSequencePropertyTest {
     private void cutOver() {
         MigrationEntry.CutOver cutOver =
                 new MigrationEntry.CutOver(id, getStage().buildId(), TIME, List.of());
-        writer.deleteRows(writer.findConflictingRows(getStage().plan().target()));
+        TableDefinition target = getStage().plan().target();
+        if (new ShadowPlan(1, getTable(), target, ZoneOffset.UTC, ValueCheck.NONE, ConversionVersion.V3)
+                .isConflictFree()) {
+            assertThat(writer.findConflictingRows(target)).isEmpty();
+        }
+        writer.deleteRows(writer.findConflictingRows(target));
         if (paused || postponed) {
             assertThat(node.commitPayload(cutOver.encode())).isInstanceOf(ApplyResult.Rejected.class);
             commitControl(Controls.Action.RESUME);

@@ -25,6 +25,14 @@ public record ShadowPlan(
         return RowConverter.createChecked(source, target, zone, conversionVersion, valueCheck);
     }
 
+    /** Returns whether no write to the source can cause a conflict, so that a ready build stays ready. */
+    public boolean isConflictFree() {
+        return conversionVersion.isAtLeast(ConversionVersion.V3)
+                && (valueCheck == ValueCheck.NONE || valueCheck == ValueCheck.LOSSLESS)
+                && new TableChange(source, target).convertsEveryRow()
+                && ShadowLayout.fromPlan(this).parts().stream().noneMatch(ShadowLayout.Part::mayHaveDuplicates);
+    }
+
     /** Returns whether a node of an earlier release may build this plan too, but with other parts. */
     boolean differsInEarlierReleases() {
         return !conversionVersion.isAtLeast(ConversionVersion.V3) && new TableChange(source, target).needsVersion3();
