@@ -36,7 +36,7 @@ public final class BackgroundScheduler {
     private final ThreadClassifier classifier = new ThreadClassifier(
             new ProcessThreads.Current(), Runtime.getRuntime().availableProcessors(), probePermission());
     private long adjustmentNanos = System.nanoTime();
-    private SpareTime lastSpareTime = new SpareTime(0, 0);
+    private SpareTime lastSpareTime = SpareTime.UNKNOWN;
     private int spareIntervalCount;
 
     /** Returns an unstarted daemon thread for bulk work, which should call {@link #yieldProcessor} often. */

@@ -17,7 +17,7 @@ public final class HostLoadSampler {
     private static final Pattern RECENT_PRESSURE = Pattern.compile("some avg10=([\\d.]+)");
     private static final Pattern QUOTA_AND_PERIOD = Pattern.compile("(\\d+) (\\d+)");
 
-    private SpareTime previousTime = new SpareTime(0, 0);
+    private SpareTime previousTime = SpareTime.UNKNOWN;
     private long sampleNanos = System.nanoTime() - MIN_INTERVAL_NANOS;
     private @Nullable HostLoad load;
 

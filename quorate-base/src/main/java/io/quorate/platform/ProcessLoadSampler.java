@@ -13,8 +13,7 @@ public final class ProcessLoadSampler {
     /**
      * The rates of one interval. Those of the disk are 0 on a system that does not count them.
      *
-     * @param availableProcessors {@code usedProcessors} and the spare ones within the affinity and the quota. A process
-     *     gets about one processor even on a saturated host
+     * @param availableProcessors {@code usedProcessors} and the idle ones within the affinity and the quota
      */
     public record Load(
             double usedProcessors, double availableProcessors, double readsPerSecond, double bytesPerSecond) {}
@@ -33,13 +32,13 @@ public final class ProcessLoadSampler {
         double seconds = nanos / (double) TimeUnit.SECONDS.toNanos(1);
         double used = (double) Math.max(0, end.processorNanos - start.processorNanos) / nanos;
         double capacity = Math.min(Runtime.getRuntime().availableProcessors(), HostLoadSampler.readProcessorQuota());
-        double spareShare = end.spareTime.totalTicks() == 0 ? 1 : end.spareTime.computeShareSince(start.spareTime);
+        double idleShare = end.spareTime.totalTicks() == 0 ? 1 : end.spareTime.computeIdleShareSince(start.spareTime);
         long readBytes = end.readBytes - start.readBytes;
         // Both are upper bounds: the calls include cached reads, and a request can cover many pages.
         long readCount = Math.min(end.readCount - start.readCount, readBytes / PAGE_BYTES);
         return new Load(
                 used,
-                Math.min(capacity, Math.max(1, used + spareShare * capacity)),
+                Math.min(capacity, used + Math.max(0, idleShare) * capacity),
                 (double) Math.max(0, readCount) / seconds,
                 (double) Math.max(0, readBytes + end.writtenBytes - start.writtenBytes) / seconds);
     }
@@ -60,7 +59,7 @@ public final class ProcessLoadSampler {
         try {
             return SpareTime.readCurrent();
         } catch (IOException _) {
-            return new SpareTime(0, 0);
+            return SpareTime.UNKNOWN;
         }
     }
 

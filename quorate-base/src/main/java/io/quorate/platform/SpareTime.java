@@ -13,8 +13,11 @@ import java.util.regex.Pattern;
  * The time since boot of the processors that this process may use.
  *
  * @param spareTicks the time that was idle or went to threads with a positive nice value
+ * @param idleTicks the time that was idle
  */
-record SpareTime(long spareTicks, long totalTicks) {
+record SpareTime(long spareTicks, long idleTicks, long totalTicks) {
+    static final SpareTime UNKNOWN = new SpareTime(0, 0, 0);
+
     private static final Pattern PROCESSOR_LINE = Pattern.compile("cpu(\\d+) (.*)");
     private static final String AFFINITY_PREFIX = "Cpus_allowed:";
 
@@ -33,7 +36,7 @@ record SpareTime(long spareTicks, long totalTicks) {
                 .orElse(BigInteger.ZERO);
         // Under a CPU quota, the idle time of the processors is not available to this process.
         if (Runtime.getRuntime().availableProcessors() < affinity.bitCount()) {
-            return new SpareTime(0, 0);
+            return UNKNOWN;
         }
         return parseStatistics(Files.readAllLines(Path.of("/proc/stat")), affinity);
     }
@@ -41,6 +44,7 @@ record SpareTime(long spareTicks, long totalTicks) {
     /** Sums the lines of {@code /proc/stat} for the processors whose bit is set in {@code affinity}. */
     static SpareTime parseStatistics(List<String> lines, BigInteger affinity) {
         long spareTicks = 0;
+        long idleTicks = 0;
         long totalTicks = 0;
         for (String line : lines) {
             Matcher processor = PROCESSOR_LINE.matcher(line);
@@ -50,10 +54,16 @@ record SpareTime(long spareTicks, long totalTicks) {
                         .mapToLong(Long::parseLong)
                         .toArray();
                 spareTicks += ticks[NICE_COLUMN] + ticks[IDLE_COLUMN] + ticks[IO_WAIT_COLUMN];
+                idleTicks += ticks[IDLE_COLUMN] + ticks[IO_WAIT_COLUMN];
                 totalTicks += Arrays.stream(ticks).sum();
             }
         }
-        return new SpareTime(spareTicks, totalTicks);
+        return new SpareTime(spareTicks, idleTicks, totalTicks);
+    }
+
+    /** Like {@link #computeShareSince}, for the idle time. */
+    double computeIdleShareSince(SpareTime earlier) {
+        return (double) (idleTicks - earlier.idleTicks) / Math.max(1, totalTicks - earlier.totalTicks);
     }
 
     /** Returns the spare share of the time since {@code earlier}, or 0 if the system counts no time. */

@@ -27,7 +27,7 @@ public final class TableDiskProbe {
     private static final Duration STANDARD_INTERVAL = Duration.ofMillis(250);
 
     /** Many nodes of the small profile share a disk. */
-    private static final Duration SMALL_PROFILE_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration SMALL_PROFILE_INTERVAL = Duration.ofMillis(500);
 
     private final Store store;
     private final Duration interval;

@@ -39,7 +39,7 @@ final class HealthHistory {
                 slowSamples.add(timed.sample);
                 if (slowSamples.size() >= MIN_SAMPLE_COUNT
                         && samples.getFirst().endMillis - timed.endMillis >= resource.minDurationMillis) {
-                    return selectByRank(slowSamples, slowSamples.size() / 2);
+                    return selectByRank(slowSamples, slowSamples.size() / 2, slowSamples.size() / 2);
                 }
             } else if (remainingGapCount-- == 0) {
                 break;
@@ -48,22 +48,23 @@ final class HealthHistory {
         return null;
     }
 
-    /** Returns the second highest of each recent delay and the median load, or null if there are too few samples. */
+    /** Returns the second highest of each recent delay, the slowest read and the median load, or null if there are too few samples. */
     @Nullable
     HealthSample summarizeSamples() {
         List<HealthSample> recent = samples.stream()
                 .limit(SUMMARY_SAMPLE_COUNT)
                 .map(TimedSample::sample)
                 .toList();
-        return recent.size() < MIN_SAMPLE_COUNT ? null : selectByRank(recent, recent.size() - 2);
+        // A sample has only one read, and on a shared disk with a long tail some peer would often look faster by chance.
+        return recent.size() < MIN_SAMPLE_COUNT ? null : selectByRank(recent, recent.size() - 2, recent.size() - 1);
     }
 
-    private static HealthSample selectByRank(List<HealthSample> selection, int delayRank) {
+    private static HealthSample selectByRank(List<HealthSample> selection, int delayRank, int readRank) {
         int medianRank = selection.size() / 2;
         return new HealthSample(
                 selectValue(selection, delayRank, HealthSample::delayedPercent),
                 selectValue(selection, delayRank, HealthSample::syncMicros),
-                selectValue(selection, delayRank, HealthSample::readMicros),
+                selectValue(selection, readRank, HealthSample::readMicros),
                 new HealthSample.Load(
                         selectValue(
                                 selection, medianRank, sample -> sample.load().usedMillicores()),

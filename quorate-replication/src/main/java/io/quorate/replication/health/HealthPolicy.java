@@ -56,7 +56,7 @@ public final class HealthPolicy {
             HealthSample sample, boolean isPrimary, Availability availability, long nowMillis) {
         history.addSample(sample, nowMillis);
         reports.values().removeIf(timed -> nowMillis - timed.receiveMillis > REPORT_TIMEOUT_MILLIS);
-        List<TimedReport> healthierPeers = compareWithPeers(nowMillis);
+        List<TimedReport> successors = compareWithPeers(nowMillis);
         if (nowMillis - lastSlowMillis > RECOVERY_MILLIS) {
             slowness = null;
         }
@@ -68,7 +68,7 @@ public final class HealthPolicy {
         boolean divertsReads = !isPrimary && shouldDivertReads();
         List<NodeId> targets = new ArrayList<>();
         if (isPrimary && nowMillis >= nextHandoverMillis) {
-            for (TimedReport peer : healthierPeers) {
+            for (TimedReport peer : successors) {
                 if (peer.report.availability().acceptsPrimaryRole()) {
                     targets.add(peer.sender);
                 }
@@ -88,16 +88,16 @@ public final class HealthPolicy {
         return new HealthDecision(report, isRecentlySlow, divertsReads, List.copyOf(targets));
     }
 
-    /** Updates {@link #slowness}, and returns the peers that show it, those with the most processor time first. */
+    /** Updates {@link #slowness}, and returns the peers that are worth a handover, those with the most processor time first. */
     private List<TimedReport> compareWithPeers(long nowMillis) {
         List<TimedReport> peers = new ArrayList<>(reports.values());
         peers.sort((first, second) -> Long.compare(getAvailableMillicores(second), getAvailableMillicores(first)));
-        List<TimedReport> healthierPeers = new ArrayList<>();
         for (Resource resource : Resource.values()) {
             HealthSample own = history.findSlowPeriod(resource);
             if (own == null) {
                 continue;
             }
+            List<TimedReport> healthierPeers = new ArrayList<>();
             for (TimedReport peer : peers) {
                 if (peer.report.availability().isCurrent() && resource.isHealthier(peer.report.summary(), own)) {
                     healthierPeers.add(peer);
@@ -109,21 +109,34 @@ public final class HealthPolicy {
                         resource, resource.getDelay(own), best.sender, resource.getDelay(best.report.summary()));
                 lastSlowMillis = nowMillis;
             }
-            // A slow resource also lengthens the measurements of the later ones.
-            break;
+            // A slow resource also lengthens the measurements of the later ones, so those are not compared.
+            return resource.justifiesHandover(own, healthierPeers.size()) ? healthierPeers : List.of();
         }
-        return healthierPeers;
+        return List.of();
     }
 
     private static long getAvailableMillicores(TimedReport peer) {
         return peer.report.summary().load().availableMillicores();
     }
 
-    /** Reads need no fsync. Without another replica they would fall back to the primary, which admits only a few. */
+    /**
+     * Reads need no fsync. Without another replica they would fall back to the primary, which admits only a few. After a
+     * moderate delay, a minority of the replicas might serve them no better.
+     */
     private boolean shouldDivertReads() {
-        return slowness != null
-                && slowness.resource() != Resource.LOG_SYNCS
-                && reports.values().stream()
-                        .anyMatch(peer -> peer.report.availability().acceptsReads() && peer.report.slowness() == null);
+        if (slowness == null || slowness.resource() == Resource.LOG_SYNCS) {
+            return false;
+        }
+        int healthyCount = 0;
+        int slowCount = 1;
+        for (TimedReport peer : reports.values()) {
+            Slowness peerSlowness = peer.report.slowness();
+            if (peerSlowness != null && peerSlowness.resource() != Resource.LOG_SYNCS) {
+                slowCount++;
+            } else if (peer.report.availability().acceptsReads()) {
+                healthyCount++;
+            }
+        }
+        return healthyCount >= (slowness.resource().isSevere(slowness.delay()) ? 1 : slowCount);
     }
 }

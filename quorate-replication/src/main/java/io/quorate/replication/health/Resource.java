@@ -12,8 +12,23 @@ public enum Resource {
 
     private static final int MIN_DELAY_RATIO = 4;
 
+    /** From this multiple of the threshold on, a delay is severe. */
+    private static final int SEVERE_DELAY_RATIO = 4;
+
     /** A peer must have this multiple of the processor time that a delayed node uses. */
     private static final int MIN_PROCESSOR_RATIO = 3;
+
+    /** With less idle time a host is saturated, and delays whichever of its nodes has the most work. */
+    private static final long MIN_IDLE_MILLICORES = 400;
+
+    /** From this load on, a switchover costs the clients seconds. */
+    private static final long BUSY_MILLICORES = 2000;
+
+    /** More than the probe of the disk accounts for. */
+    private static final long MIN_READS_PER_SECOND = 20;
+
+    /** The replicas that commit an entry without its primary's fsync, in a group of five. */
+    private static final int COMMITTING_REPLICA_COUNT = 3;
 
     /** Half of what the slowest common cloud volumes deliver. */
     private static final long MAX_BYTES_PER_SECOND = 64L << 20;
@@ -52,10 +67,24 @@ public enum Resource {
                 && !isExplainedByLoad(own.load(), peer);
     }
 
+    boolean isSevere(long delay) {
+        return delay >= SEVERE_DELAY_RATIO * slowDelay;
+    }
+
+    /** Returns false for a busy primary whose requests do not wait for this resource, unless its delay is severe. */
+    boolean justifiesHandover(HealthSample own, int healthierPeerCount) {
+        boolean delaysRequests = switch (this) {
+            case PROCESSOR -> true;
+            case DISK_READS -> own.load().readsPerSecond() >= MIN_READS_PER_SECOND;
+            case LOG_SYNCS -> healthierPeerCount < COMMITTING_REPLICA_COUNT;
+        };
+        return delaysRequests || isSevere(getDelay(own)) || own.load().usedMillicores() < BUSY_MILLICORES;
+    }
+
     /** A replica has less work than a primary, so its shorter delays alone show nothing about its host. */
     private boolean isExplainedByLoad(HealthSample.Load load, HealthSample peer) {
         if (this == PROCESSOR) {
-            return MIN_PROCESSOR_RATIO * load.usedMillicores() > peer.load().availableMillicores();
+            return MIN_PROCESSOR_RATIO * load.usedMillicores() + MIN_IDLE_MILLICORES > peer.load().availableMillicores();
         }
         // A saturated disk completes at least one read in each of its unloaded latencies. If the peer's disk could do
         // these
@@ -63,6 +92,6 @@ public enum Resource {
         return load.readsPerSecond() * peer.readMicros() > MAX_BUSY_MICROS
                 || load.bytesPerSecond() > MAX_BYTES_PER_SECOND
                 // The measured durations include the wait for a processor after each request.
-                || 4 * load.usedMillicores() > 3 * load.availableMillicores();
+                || load.availableMillicores() - load.usedMillicores() < MIN_IDLE_MILLICORES;
     }
 }

@@ -1,5 +1,6 @@
 package io.quorate.replication.health;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.replication.NodeId;
@@ -18,6 +19,7 @@ class HealthPolicyTest {
     private static final int INTERVAL_MILLIS = 500;
     private static final NodeId N2 = new NodeId("n2");
     private static final NodeId N3 = new NodeId("n3");
+    private static final NodeId N4 = new NodeId("n4");
     private static final Availability AVAILABLE = new Availability(true, true, true);
     private static final Load LIGHT_LOAD = new Load(400, 8000, 400, 5 << 20);
     private static final HealthSample HEALTHY = new HealthSample(0, 1000, 300, LIGHT_LOAD);
@@ -119,6 +121,14 @@ class HealthPolicyTest {
                         new HealthSample(50, 1000, 300, new Load(500, 500, 0, 0)),
                         new HealthSample(0, 1000, 300, new Load(100, 500, 0, 0))),
                 Arguments.argumentSet(
+                        "a saturated host delays the busiest of its nodes",
+                        new HealthSample(65, 0, 300, new Load(100, 150, 0, 0)),
+                        new HealthSample(0, 0, 300, new Load(50, 400, 0, 0))),
+                Arguments.argumentSet(
+                        "a saturated host delays the probe of the disk",
+                        new HealthSample(0, 0, 20_000, new Load(100, 200, 0, 0)),
+                        HEALTHY),
+                Arguments.argumentSet(
                         "the load saturates a disk like the peer's",
                         new HealthSample(0, 1000, 100_000, new Load(400, 8000, 1600, 6 << 20)),
                         new HealthSample(0, 1000, 5000, LIGHT_LOAD)),
@@ -162,6 +172,34 @@ class HealthPolicyTest {
         assertThat(decision.handoverTargets()).isEmpty();
         assertThat(decision.getSlowness().describeCause())
                 .isEqualTo("slow disk reads: read_latency=20.0ms, against 0.3ms on n2");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1000, 20000, 0, false", "1000, 20000, 400, true", "1000, 60000, 0, true", "30000, 300, 0, false", "100000, 300, 0, true"})
+    void movesBusyPrimaryOnlyIfItsRequestsWaitOrTheDelayIsSevere(
+            long syncMicros, long readMicros, long readsPerSecond, boolean expectsHandover) {
+        peers.put(N3, createReport(HEALTHY, AVAILABLE));
+        peers.put(N4, createReport(HEALTHY, AVAILABLE));
+
+        HealthDecision decision = runFor(5000, new HealthSample(0, syncMicros, readMicros, new Load(4000, 8000, readsPerSecond, 0)));
+
+        assertThat(decision.getSlowness()).isNotNull();
+        assertThat(decision.handoverTargets()).hasSize(expectsHandover ? 3 : 0);
+    }
+
+    @Test
+    void movesBusyPrimaryWhoseFsyncsAreNeededForCommits() {
+        assertThat(runFor(5000, new HealthSample(0, 30_000, 300, new Load(4000, 8000, 0, 0))).handoverTargets()).containsExactly(N2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"20000, false", "60000, true"})
+    void divertsReadsToMinorityOfReplicasOnlyAfterSevereDelay(long readMicros, boolean expectsDiversion) {
+        isPrimary = false;
+        HealthSample slow = new HealthSample(0, 1000, readMicros, LIGHT_LOAD);
+        peers.put(N3, new HealthReport(slow, AVAILABLE, new Slowness(Resource.DISK_READS, readMicros, N2, 300), 0));
+
+        assertThat(runFor(4000, slow).divertsReads()).isEqualTo(expectsDiversion);
     }
 
     @Test
