@@ -69,7 +69,7 @@ public interface CommitService {
 
     /**
      * Like {@link #getWritableEpoch}, but also {@link #NO_EPOCH} while a recovered or restored group waits for a majority
-     * of its members. Its primary answers reads meanwhile. The wait can end within an epoch, but never begin, so a caller
+     * of its members, whose primary answers reads meanwhile, or while a repair's choice is uncommitted. The wait can end within an epoch, but never begin, so a caller
      * whose entries depend on each other must see it end before it submits the first.
      */
     default long getUnrestrictedEpoch() {
@@ -93,6 +93,13 @@ public interface CommitService {
 
     /** Throws {@code SqlException} if this node, while not writable, may not serve reads as a replica. */
     void checkReadable();
+
+    /** Throws error 1290 unless this node serves reads, or is a primary whose tables are trusted. */
+    default void checkAccountsAreCurrent() {
+        if (getWritableEpoch() == NO_EPOCH) {
+            checkReadable();
+        }
+    }
 
     /** Throws error 1021 if the group lacks disk space for a write entry. One that adds no data may use the reserve. */
     default void reserveDiskSpace(byte[] writePayload, boolean addsData) {}

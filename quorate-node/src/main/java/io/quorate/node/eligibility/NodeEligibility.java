@@ -32,8 +32,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param readRefusal completes a sentence that starts with the node's name. A primary's reads are confirmed by a
  *     majority instead, and it steps down when it is {@link Readiness#UNABLE}
+ * @param distrustReason why the tables may hold wrong rows. A node that an override has promoted nevertheless serves no
+ *     client until this is null
  */
-public record NodeEligibility(@Nullable String readRefusal, Promotion promotion, Copying copying) {
+public record NodeEligibility(@Nullable String readRefusal, @Nullable String distrustReason, Promotion promotion, Copying copying) {
     public static final String EXTERNAL_OPEN_REASON =
             "another program has opened its tables, and they have not been compared since";
 
@@ -68,7 +70,7 @@ public record NodeEligibility(@Nullable String readRefusal, Promotion promotion,
     /** Depends only on {@code condition}: it reads no clock and does no I/O. */
     public static NodeEligibility evaluate(NodeCondition condition) {
         return new NodeEligibility(
-                findReadRefusal(condition), evaluatePromotion(condition), evaluateCopying(condition));
+                findReadRefusal(condition), findDistrustReason(condition), evaluatePromotion(condition), evaluateCopying(condition));
     }
 
     public boolean servesReads() {
@@ -96,11 +98,12 @@ public record NodeEligibility(@Nullable String readRefusal, Promotion promotion,
         return suspensionReason == null && isComparingSnapshot(condition) ? SNAPSHOT_REASON : suspensionReason;
     }
 
-    /** Returns why the tables may hold wrong rows, which rules out both reads and a promotion. */
+    /** Returns what rules out both reads and a promotion. */
     private static @Nullable String findSuspensionReason(NodeCondition condition) {
-        if (condition.hasFlag(MARKERS_UNREAD)) {
-            return MARKERS_REASON;
-        }
+        return condition.hasFlag(MARKERS_UNREAD) ? MARKERS_REASON : findDistrustReason(condition);
+    }
+
+    private static @Nullable String findDistrustReason(NodeCondition condition) {
         if (condition.quarantineReason() != null) {
             return "it is quarantined until its tables are repaired: " + condition.quarantineReason();
         }

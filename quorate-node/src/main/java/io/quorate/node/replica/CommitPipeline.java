@@ -118,7 +118,7 @@ final class CommitPipeline implements CommitService {
     @Override
     public long getUnrestrictedEpoch() {
         long epoch = getWritableEpoch();
-        return state.getMembership().hasPendingMembers() ? NO_EPOCH : epoch;
+        return state.getMembership().hasPendingMembers() || state.findDistrustReason(epoch) != null ? NO_EPOCH : epoch;
     }
 
     @Override
@@ -166,6 +166,10 @@ final class CommitPipeline implements CommitService {
         if (state.isEpochClosed(epoch)) {
             return "a group repair has chosen another node; retry on the new primary";
         }
+        String distrustReason = state.findDistrustReason(epoch);
+        if (distrustReason != null) {
+            return "it serves once the choice of its copy is committed; until then " + distrustReason;
+        }
         Membership membership = state.getMembership();
         int memberCount = membership.members().size();
         return membership.hasPendingMembers()
@@ -181,6 +185,14 @@ final class CommitPipeline implements CommitService {
                 : id + " at "
                         + GroupMember.decodeDescriptor(id.name(), member.descriptor(), member.voter())
                                 .sqlAddress();
+    }
+
+    @Override
+    public void checkAccountsAreCurrent() {
+        long epoch = getWritableEpoch();
+        if (epoch == NO_EPOCH || state.findDistrustReason(epoch) != null) {
+            checkReadable();
+        }
     }
 
     @Override
@@ -296,7 +308,7 @@ final class CommitPipeline implements CommitService {
 
     private void submitRequest(Request request, long nowNanos) {
         byte[] payload = request.payload();
-        if (state.isEpochClosed(request.epoch()) || (payload != null && needsMoreMembers(payload))) {
+        if (isRefused(request)) {
             request.callback().complete(createWriteRefusal());
             return;
         }
@@ -314,11 +326,19 @@ final class CommitPipeline implements CommitService {
         }
     }
 
-    /** Consistency checks and the group version change no data, and a snapshot for a pending member may need them. */
-    private boolean needsMoreMembers(byte[] payload) {
-        if (!protocol.getMembership().hasPendingMembers()) {
-            return false;
+    private boolean isRefused(Request request) {
+        if (state.isEpochClosed(request.epoch())) {
+            return true;
         }
+        boolean isDistrusted = state.findDistrustReason(request.epoch()) != null;
+        byte[] payload = request.payload();
+        return payload == null
+                ? isDistrusted
+                : (isDistrusted || protocol.getMembership().hasPendingMembers()) && changesData(payload);
+    }
+
+    /** A repair and a snapshot for a pending member may need consistency checks and the group version. */
+    private static boolean changesData(byte[] payload) {
         PayloadKind kind = PayloadKind.readHeader(new ByteReader(payload));
         return kind != PayloadKind.CHECK && kind != PayloadKind.GROUP_VERSION;
     }

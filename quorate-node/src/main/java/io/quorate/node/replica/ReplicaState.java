@@ -1,5 +1,7 @@
 package io.quorate.node.replica;
 
+import io.quorate.commit.CommitService;
+import java.util.concurrent.atomic.AtomicLong;
 import io.quorate.node.eligibility.ConditionFlag;
 import io.quorate.node.eligibility.ConditionTracker;
 import io.quorate.node.eligibility.NodeEligibility;
@@ -19,6 +21,10 @@ final class ReplicaState {
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private volatile Membership membership = Membership.EMPTY;
     private volatile long readDeadlineNanos = System.nanoTime() + Long.MAX_VALUE / 2;
+
+    // Invariant: the restriction can end within an epoch, but never begin, because a write that follows a refused one
+    // may depend on it. A primary that is suspended later steps down instead.
+    private final AtomicLong distrustedEpoch = new AtomicLong(CommitService.NO_EPOCH);
 
     /** The read refusal at the last call of the listeners. Confined to the replication thread. */
     private @Nullable String notifiedReadRefusal;
@@ -44,6 +50,19 @@ final class ReplicaState {
     /** Reads and writes of a closed epoch are refused, as if it had ended. */
     boolean isEpochClosed(long epoch) {
         return conditions.getCondition().isEpochClosed(epoch);
+    }
+
+    /** Returns why this node serves no client in {@code epoch}, in which it was promoted despite a suspension, or null. */
+    @Nullable
+    String findDistrustReason(long epoch) {
+        if (epoch == CommitService.NO_EPOCH || distrustedEpoch.get() != epoch) {
+            return null;
+        }
+        String reason = conditions.getEligibility().distrustReason();
+        if (reason == null) {
+            distrustedEpoch.compareAndSet(epoch, CommitService.NO_EPOCH);
+        }
+        return reason;
     }
 
     /** Returns the last decision of the {@link ReadGate}. */
@@ -75,6 +94,9 @@ final class ReplicaState {
     }
 
     void publishRoleState(RoleState state) {
+        if (state.role() == Role.PRIMARY && conditions.getEligibility().distrustReason() != null) {
+            distrustedEpoch.set(state.epoch());
+        }
         conditions.updateCondition(condition -> condition.withRoleState(state));
         notifyListeners();
     }

@@ -68,9 +68,8 @@ record ListenerContext(
      * account comes from the credentials, not from the log.
      */
     private void requireCurrentAccounts(Login login) {
-        if (!login.user().equals(Credentials.INTERNAL_USER)
-                && backend.commits().getWritableEpoch() == CommitService.NO_EPOCH) {
-            backend.commits().checkReadable();
+        if (!login.user().equals(Credentials.INTERNAL_USER)) {
+            backend.commits().checkAccountsAreCurrent();
         }
     }
 

@@ -99,6 +99,10 @@ class NodeEligibilityTest {
                 condition,
                 eligibility.servesReads() == !(isSuspended || mayHoldWrongRows || isComparing || isOutdated));
         verifyInvariant(
+                "no override hides that the rows may be wrong",
+                condition,
+                (eligibility.distrustReason() != null) == mayHoldWrongRows);
+        verifyInvariant(
                 "a node is never promoted if and only if it is suspended or cannot write",
                 condition,
                 (promotion.readiness() == Readiness.UNABLE) == (isSuspended || (flags & UNABLE_TO_WRITE) != 0));
