@@ -32,13 +32,15 @@ public final class ProcessLoadSampler {
         double seconds = nanos / (double) TimeUnit.SECONDS.toNanos(1);
         double used = (double) Math.max(0, end.processorNanos - start.processorNanos) / nanos;
         double capacity = Math.min(Runtime.getRuntime().availableProcessors(), HostLoadSampler.readProcessorQuota());
-        double idleShare = end.spareTime.totalTicks() == 0 ? 1 : end.spareTime.computeIdleShareSince(start.spareTime);
+        double idle = end.spareTime.processorCount() == 0
+                ? capacity
+                : end.spareTime.countIdleProcessorsSince(start.spareTime);
         long readBytes = end.readBytes - start.readBytes;
         // Both are upper bounds: the calls include cached reads, and a request can cover many pages.
         long readCount = Math.min(end.readCount - start.readCount, readBytes / PAGE_BYTES);
         return new Load(
                 used,
-                Math.min(capacity, used + Math.max(0, idleShare) * capacity),
+                Math.min(capacity, used + idle),
                 (double) Math.max(0, readCount) / seconds,
                 (double) Math.max(0, readBytes + end.writtenBytes - start.writtenBytes) / seconds);
     }
@@ -57,7 +59,7 @@ public final class ProcessLoadSampler {
 
     private static SpareTime readSpareTime() {
         try {
-            return SpareTime.readCurrent();
+            return SpareTime.readStatistics(SpareTime.readAffinity());
         } catch (IOException _) {
             return SpareTime.UNKNOWN;
         }

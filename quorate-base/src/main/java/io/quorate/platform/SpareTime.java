@@ -15,8 +15,8 @@ import java.util.regex.Pattern;
  * @param spareTicks the time that was idle or went to threads with a positive nice value
  * @param idleTicks the time that was idle
  */
-record SpareTime(long spareTicks, long idleTicks, long totalTicks) {
-    static final SpareTime UNKNOWN = new SpareTime(0, 0, 0);
+record SpareTime(long spareTicks, long idleTicks, long totalTicks, int processorCount) {
+    static final SpareTime UNKNOWN = new SpareTime(0, 0, 0, 0);
 
     private static final Pattern PROCESSOR_LINE = Pattern.compile("cpu(\\d+) (.*)");
     private static final String AFFINITY_PREFIX = "Cpus_allowed:";
@@ -28,16 +28,22 @@ record SpareTime(long spareTicks, long idleTicks, long totalTicks) {
     private static final int COLUMN_COUNT = 8;
 
     static SpareTime readCurrent() throws IOException {
-        BigInteger affinity = Files.readAllLines(Path.of("/proc/self/status")).stream()
+        BigInteger affinity = readAffinity();
+        // Under a CPU quota, the idle time of the processors is not available to this process.
+        return Runtime.getRuntime().availableProcessors() < affinity.bitCount() ? UNKNOWN : readStatistics(affinity);
+    }
+
+    /** Returns a bit for each processor on which this process may run. */
+    static BigInteger readAffinity() throws IOException {
+        return Files.readAllLines(Path.of("/proc/self/status")).stream()
                 .filter(line -> line.startsWith(AFFINITY_PREFIX))
                 .map(line -> new BigInteger(
                         line.substring(AFFINITY_PREFIX.length()).strip().replace(",", ""), 16))
                 .findFirst()
                 .orElse(BigInteger.ZERO);
-        // Under a CPU quota, the idle time of the processors is not available to this process.
-        if (Runtime.getRuntime().availableProcessors() < affinity.bitCount()) {
-            return UNKNOWN;
-        }
+    }
+
+    static SpareTime readStatistics(BigInteger affinity) throws IOException {
         return parseStatistics(Files.readAllLines(Path.of("/proc/stat")), affinity);
     }
 
@@ -46,6 +52,7 @@ record SpareTime(long spareTicks, long idleTicks, long totalTicks) {
         long spareTicks = 0;
         long idleTicks = 0;
         long totalTicks = 0;
+        int processorCount = 0;
         for (String line : lines) {
             Matcher processor = PROCESSOR_LINE.matcher(line);
             if (processor.matches() && affinity.testBit(Integer.parseInt(processor.group(1)))) {
@@ -55,15 +62,17 @@ record SpareTime(long spareTicks, long idleTicks, long totalTicks) {
                         .toArray();
                 spareTicks += ticks[NICE_COLUMN] + ticks[IDLE_COLUMN] + ticks[IO_WAIT_COLUMN];
                 idleTicks += ticks[IDLE_COLUMN] + ticks[IO_WAIT_COLUMN];
+                processorCount++;
                 totalTicks += Arrays.stream(ticks).sum();
             }
         }
-        return new SpareTime(spareTicks, idleTicks, totalTicks);
+        return new SpareTime(spareTicks, idleTicks, totalTicks, processorCount);
     }
 
-    /** Like {@link #computeShareSince}, for the idle time. */
-    double computeIdleShareSince(SpareTime earlier) {
-        return (double) (idleTicks - earlier.idleTicks) / Math.max(1, totalTicks - earlier.totalTicks);
+    /** Returns the mean number of idle processors since {@code earlier}, or 0 if the set of processors has changed. */
+    double countIdleProcessorsSince(SpareTime earlier) {
+        double share = (double) (idleTicks - earlier.idleTicks) / Math.max(1, totalTicks - earlier.totalTicks);
+        return processorCount == earlier.processorCount ? processorCount * Math.clamp(share, 0, 1) : 0;
     }
 
     /** Returns the spare share of the time since {@code earlier}, or 0 if the system counts no time. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.math.BigInteger;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -20,5 +21,17 @@ class SpareTimeTest {
 
         assertThat(SpareTime.parseStatistics(LATER, affinity).computeShareSince(earlier))
                 .isEqualTo(expectedShare);
+    }
+
+    @Test
+    void countsIdleProcessorsWithinTheAffinityAndWithoutNiceTime() {
+        List<String> earlier = List.of("cpu0 0 0 0 0 0 0 0 0", "cpu1 0 0 0 0 0 0 0 0", "cpu2 0 0 0 0 0 0 0 0");
+        List<String> later = List.of("cpu0 0 100 0 0 0 0 0 0", "cpu1 50 0 0 25 25 0 0 0", "cpu2 0 0 0 100 0 0 0 0");
+        SpareTime start = SpareTime.parseStatistics(earlier, BigInteger.valueOf(0b011));
+
+        assertThat(SpareTime.parseStatistics(later, BigInteger.valueOf(0b011)).countIdleProcessorsSince(start))
+                .isEqualTo(0.5);
+        assertThat(SpareTime.parseStatistics(later, BigInteger.valueOf(0b111)).countIdleProcessorsSince(start))
+                .isZero();
     }
 }

@@ -35,7 +35,8 @@ import org.jspecify.annotations.Nullable;
  * @param distrustReason why the tables may hold wrong rows. A node that an override has promoted nevertheless serves no
  *     client until this is null
  */
-public record NodeEligibility(@Nullable String readRefusal, @Nullable String distrustReason, Promotion promotion, Copying copying) {
+public record NodeEligibility(
+        @Nullable String readRefusal, @Nullable String distrustReason, Promotion promotion, Copying copying) {
     public static final String EXTERNAL_OPEN_REASON =
             "another program has opened its tables, and they have not been compared since";
 
@@ -70,7 +71,10 @@ public record NodeEligibility(@Nullable String readRefusal, @Nullable String dis
     /** Depends only on {@code condition}: it reads no clock and does no I/O. */
     public static NodeEligibility evaluate(NodeCondition condition) {
         return new NodeEligibility(
-                findReadRefusal(condition), findDistrustReason(condition), evaluatePromotion(condition), evaluateCopying(condition));
+                findReadRefusal(condition),
+                findDistrustReason(condition),
+                evaluatePromotion(condition),
+                evaluateCopying(condition));
     }
 
     public boolean servesReads() {

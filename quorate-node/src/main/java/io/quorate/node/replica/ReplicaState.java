@@ -1,7 +1,6 @@
 package io.quorate.node.replica;
 
 import io.quorate.commit.CommitService;
-import java.util.concurrent.atomic.AtomicLong;
 import io.quorate.node.eligibility.ConditionFlag;
 import io.quorate.node.eligibility.ConditionTracker;
 import io.quorate.node.eligibility.NodeEligibility;
@@ -12,6 +11,7 @@ import io.quorate.replication.RoleState;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** The state that the replication thread publishes to all other threads. */

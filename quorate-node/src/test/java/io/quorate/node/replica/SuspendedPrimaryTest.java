@@ -1,7 +1,7 @@
 package io.quorate.node.replica;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.quorate.base.ErrorCode;
 import io.quorate.base.SqlException;
@@ -13,8 +13,8 @@ import io.quorate.replication.NodeId;
 import io.quorate.replication.Role;
 import io.quorate.replication.RoleState;
 import io.quorate.replication.protocol.ReplicationProtocol;
-import io.quorate.store.payload.CheckEntry;
 import io.quorate.store.GroupVersion;
+import io.quorate.store.payload.CheckEntry;
 import io.quorate.store.payload.PayloadKind;
 import java.lang.reflect.Proxy;
 import java.time.Instant;
@@ -69,9 +69,12 @@ class SuspendedPrimaryTest implements InputExecutor {
     void refusesEveryRequestOfClients(boolean isOverridden) {
         conditions.setFlag(ConditionFlag.SUSPENSION_OVERRIDDEN, isOverridden);
 
-        assertThat(sendClientRequests()).allSatisfy(reply -> assertThat(reply.exceptionNow())
-                .isInstanceOfSatisfying(SqlException.class, error -> assertThat(error.getCode()).isEqualTo(ErrorCode.WRITE_REFUSED))
-                .hasMessageContaining("rows differ"));
+        assertThat(sendClientRequests())
+                .allSatisfy(reply -> assertThat(reply.exceptionNow())
+                        .isInstanceOfSatisfying(
+                                SqlException.class,
+                                error -> assertThat(error.getCode()).isEqualTo(ErrorCode.WRITE_REFUSED))
+                        .hasMessageContaining("rows differ"));
         assertThat(protocolCalls).isEmpty();
         assertThatThrownBy(commits::checkAccountsAreCurrent).hasMessageContaining("rows differ");
         assertThat(commits.getUnrestrictedEpoch()).isEqualTo(CommitService.NO_EPOCH);
@@ -79,7 +82,8 @@ class SuspendedPrimaryTest implements InputExecutor {
 
     @Test
     void logsTheChoiceAndThenServes() {
-        sendRequest(callback -> commits.submit(EPOCH, new CheckEntry(CheckEntry.NO_VIEW, new byte[1]).encode(), callback));
+        sendRequest(
+                callback -> commits.submit(EPOCH, new CheckEntry(CheckEntry.NO_VIEW, new byte[1]).encode(), callback));
         assertThat(protocolCalls).containsExactly("submit");
 
         conditions.updateCondition(condition -> condition.withQuarantineReason(null));
@@ -104,7 +108,8 @@ class SuspendedPrimaryTest implements InputExecutor {
                 sendRequest(callback -> commits.confirmQuery(EPOCH, callback)),
                 sendRequest(callback -> commits.confirmRead(EPOCH, callback)),
                 sendRequest(callback -> commits.confirmEpoch(EPOCH, callback)),
-                sendRequest(callback -> commits.submit(EPOCH, PayloadKind.CATALOG.startPayload().toByteArray(), callback)));
+                sendRequest(callback ->
+                        commits.submit(EPOCH, PayloadKind.CATALOG.startPayload().toByteArray(), callback)));
     }
 
     private CompletableFuture<?> sendRequest(Consumer<CommitService.Callback> request) {

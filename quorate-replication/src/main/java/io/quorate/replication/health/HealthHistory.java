@@ -55,7 +55,8 @@ final class HealthHistory {
                 .limit(SUMMARY_SAMPLE_COUNT)
                 .map(TimedSample::sample)
                 .toList();
-        // A sample has only one read, and on a shared disk with a long tail some peer would often look faster by chance.
+        // A sample has only one read, and on a shared disk with a long tail some peer would often look faster by
+        // chance.
         return recent.size() < MIN_SAMPLE_COUNT ? null : selectByRank(recent, recent.size() - 2, recent.size() - 1);
     }
 

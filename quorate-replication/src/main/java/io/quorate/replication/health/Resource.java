@@ -84,7 +84,8 @@ public enum Resource {
     /** A replica has less work than a primary, so its shorter delays alone show nothing about its host. */
     private boolean isExplainedByLoad(HealthSample.Load load, HealthSample peer) {
         if (this == PROCESSOR) {
-            return MIN_PROCESSOR_RATIO * load.usedMillicores() + MIN_IDLE_MILLICORES > peer.load().availableMillicores();
+            return MIN_PROCESSOR_RATIO * load.usedMillicores() + MIN_IDLE_MILLICORES
+                    > peer.load().availableMillicores();
         }
         // A saturated disk completes at least one read in each of its unloaded latencies. If the peer's disk could do
         // these

@@ -1,6 +1,5 @@
 package io.quorate.replication.health;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.replication.NodeId;
@@ -12,6 +11,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -175,13 +175,20 @@ class HealthPolicyTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1000, 20000, 0, false", "1000, 20000, 400, true", "1000, 60000, 0, true", "30000, 300, 0, false", "100000, 300, 0, true"})
+    @CsvSource({
+        "1000, 20000, 0, false",
+        "1000, 20000, 400, true",
+        "1000, 60000, 0, true",
+        "30000, 300, 0, false",
+        "100000, 300, 0, true"
+    })
     void movesBusyPrimaryOnlyIfItsRequestsWaitOrTheDelayIsSevere(
             long syncMicros, long readMicros, long readsPerSecond, boolean expectsHandover) {
         peers.put(N3, createReport(HEALTHY, AVAILABLE));
         peers.put(N4, createReport(HEALTHY, AVAILABLE));
 
-        HealthDecision decision = runFor(5000, new HealthSample(0, syncMicros, readMicros, new Load(4000, 8000, readsPerSecond, 0)));
+        HealthDecision decision =
+                runFor(5000, new HealthSample(0, syncMicros, readMicros, new Load(4000, 8000, readsPerSecond, 0)));
 
         assertThat(decision.getSlowness()).isNotNull();
         assertThat(decision.handoverTargets()).hasSize(expectsHandover ? 3 : 0);
@@ -189,7 +196,9 @@ class HealthPolicyTest {
 
     @Test
     void movesBusyPrimaryWhoseFsyncsAreNeededForCommits() {
-        assertThat(runFor(5000, new HealthSample(0, 30_000, 300, new Load(4000, 8000, 0, 0))).handoverTargets()).containsExactly(N2);
+        assertThat(runFor(5000, new HealthSample(0, 30_000, 300, new Load(4000, 8000, 0, 0)))
+                        .handoverTargets())
+                .containsExactly(N2);
     }
 
     @ParameterizedTest
