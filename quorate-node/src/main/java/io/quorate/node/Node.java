@@ -37,7 +37,6 @@ import io.quorate.node.disk.TableDiskProbe;
 import io.quorate.node.disk.WriteSizeEstimator;
 import io.quorate.node.eligibility.ConditionTracker;
 import io.quorate.node.event.EventReplicator;
-import io.quorate.node.health.HealthMetrics;
 import io.quorate.node.health.HealthMonitor;
 import io.quorate.node.identity.IdentityMonitor;
 import io.quorate.node.memory.MemoryGovernor;
@@ -283,7 +282,6 @@ public final class Node implements AutoCloseable {
         startReplication(engine);
         resources.register(eventReplicator.start());
         resources.register(disk).start();
-        HealthMetrics.registerGauges(registry, options.config(), health);
         resources.register(health).start(network.getEventLoop(), options.memoryProfile(), engine);
         resources
                 .register(new DiskScheduling(ioScheduler, store, migrations::hasUnfinishedMigration))
@@ -376,7 +374,7 @@ public final class Node implements AutoCloseable {
                 accounts,
                 pacer,
                 traffic,
-                drainMarker,
+                () -> drainMarker.isDrained() || health.divertsReads(),
                 identity::getRelayIdentity,
                 binaryLog);
         SqlListener listener = resources.register(
@@ -416,6 +414,7 @@ public final class Node implements AutoCloseable {
                 tls,
                 traffic,
                 drainMarker,
+                health,
                 identity,
                 eventReplicator::listEvents,
                 () -> Stream.of(

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  *     release 0.2.0
  * @param alerts conditions that only this node knows of, such as a verification mismatch
  * @param generation see {@link GenerationReport#namedGeneration}
+ * @param health null on a node of release 0.2.0
  */
 public record NodeStatus(
         String id,
@@ -43,7 +44,8 @@ public record NodeStatus(
         List<Alert> alerts,
         Resources resources,
         Traffic traffic,
-        @Nullable String generation) {
+        @Nullable String generation,
+        @Nullable Health health) {
     /** The epochs of a restored or recovered group start at a multiple of this one. */
     private static final long FIRST_RESTORED_EPOCH = 1_000_000;
 
@@ -99,6 +101,15 @@ public record NodeStatus(
             Instant certificateExpiry,
             @Nullable HostLoad hostLoad) {}
 
+    /**
+     * The result of the node's comparison with its peers.
+     *
+     * @param slowResource {@code processor}, {@code disk_reads} or {@code log_syncs}; null unless the node is slow
+     * @param recentlySlow whether the node is slow or has been so recently, and should not become the primary
+     * @param divertsReads whether reads should go to other replicas
+     */
+    public record Health(@Nullable String slowResource, boolean recentlySlow, boolean divertsReads) {}
+
     /** Rates and latencies of the most recent sampling interval; a latency is null if there was no request. */
     public record Traffic(
             double writesPerSecond,
@@ -109,6 +120,15 @@ public record NodeStatus(
     /** Returns whether the node is the primary, or follows it and serves reads. */
     public boolean isServing() {
         return state == State.RUNNING || state == State.STREAMING || state == State.LAGGING;
+    }
+
+    /** Returns whether the node is a replica to which a load balancer should send reads. */
+    public boolean acceptsRoutedReads() {
+        return state == State.STREAMING && !drained && (health == null || !health.divertsReads());
+    }
+
+    public boolean wasRecentlySlow() {
+        return health != null && health.recentlySlow();
     }
 
     public boolean hasStalledLog() {

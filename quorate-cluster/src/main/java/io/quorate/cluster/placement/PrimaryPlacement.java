@@ -58,10 +58,17 @@ public final class PrimaryPlacement {
     private List<GroupMember> listTargets(GroupView group, GroupMember source) {
         return group.listVoters().stream()
                 .filter(node -> node.isAvailable() && node.hasState(NodeStatus.State.STREAMING))
+                .filter(node ->
+                        group.isPrimaryDrained() || (!wasRecentlySlow(node) && improvesBalance(source, node.member())))
+                .sorted(Comparator.comparing(PrimaryPlacement::wasRecentlySlow)
+                        .thenComparingLong(node -> countInZone(node.member()))
+                        .thenComparingLong(node -> countOnHost(node.member())))
                 .map(NodeView::member)
-                .filter(target -> group.isPrimaryDrained() || improvesBalance(source, target))
-                .sorted(Comparator.comparingLong(this::countInZone).thenComparingLong(this::countOnHost))
                 .toList();
+    }
+
+    private static boolean wasRecentlySlow(NodeView node) {
+        return node.status() != null && node.status().wasRecentlySlow();
     }
 
     private boolean improvesBalance(GroupMember source, GroupMember target) {

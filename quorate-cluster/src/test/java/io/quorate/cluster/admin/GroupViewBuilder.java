@@ -27,6 +27,7 @@ public final class GroupViewBuilder {
     private final Map<Integer, Long> appliedIndexes = new HashMap<>();
     private final Set<Integer> withStalledLog = new HashSet<>();
     private final Set<Integer> withStalledTables = new HashSet<>();
+    private final Set<Integer> recentlySlow = new HashSet<>();
     private final Map<Integer, HostLoad> hostLoads = new HashMap<>();
     private final Map<Integer, NodeStatus.Versions> versions = new HashMap<>();
     private final Map<Integer, List<NodeStatus.Alert>> alerts = new HashMap<>();
@@ -91,6 +92,11 @@ public final class GroupViewBuilder {
 
     public GroupViewBuilder setTablesStalled(Integer... nodeNumbers) {
         withStalledTables.addAll(List.of(nodeNumbers));
+        return this;
+    }
+
+    public GroupViewBuilder setRecentlySlow(Integer... nodeNumbers) {
+        recentlySlow.addAll(List.of(nodeNumbers));
         return this;
     }
 
@@ -173,7 +179,8 @@ public final class GroupViewBuilder {
                         Instant.MAX,
                         hostLoads.get(number)),
                 new NodeStatus.Traffic(state == State.RUNNING ? writesPerSecond : 0, 0, null, null),
-                null);
+                null,
+                new NodeStatus.Health(null, recentlySlow.contains(number), false));
         return new GroupView.NodeView(member, status, null);
     }
 }

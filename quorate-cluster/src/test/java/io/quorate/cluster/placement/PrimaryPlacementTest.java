@@ -57,6 +57,30 @@ class PrimaryPlacementTest {
                 .containsExactly("n5");
     }
 
+    @Test
+    void balancesOnlyToNodesThatWereNotRecentlySlow() {
+        List<GroupView> groups = List.of(
+                new GroupViewBuilder("g1").setRecentlySlow(2, 3, 4, 5).build(),
+                new GroupViewBuilder("g2").setRecentlySlow(2, 3, 5).build());
+
+        assertThat(PrimaryPlacement.planMoves(groups, _ -> true))
+                .extracting(move -> move.group() + " " + move.target().id())
+                .containsExactly("g2 n4");
+    }
+
+    @Test
+    void movesDrainedPrimaryToRecentlySlowNodeOnlyAsAlternative() {
+        GroupView group = new GroupViewBuilder("g1")
+                .setDrained(1)
+                .setRecentlySlow(3, 4, 5)
+                .build();
+
+        assertThat(PrimaryPlacement.planMoves(List.of(group), _ -> false))
+                .singleElement()
+                .satisfies(move -> assertThat(move.target().id()).isEqualTo("n2"))
+                .satisfies(move -> assertThat(move.alternatives()).hasSize(3));
+    }
+
     private static List<PrimaryMove> planMoves(Map<String, String> primaries) {
         List<GroupView> groups = primaries.entrySet().stream()
                 .map(entry -> new GroupViewBuilder(entry.getKey())

@@ -12,6 +12,8 @@ import io.quorate.cluster.http.WebResponse;
 import io.quorate.cluster.security.TlsContexts;
 import io.quorate.migration.DiskSpace;
 import io.quorate.node.disk.DiskMeter;
+import io.quorate.node.health.HealthMetrics;
+import io.quorate.node.health.HealthMonitor;
 import io.quorate.node.identity.IdentityMonitor;
 import io.quorate.node.metrics.TrafficMonitor;
 import io.quorate.node.replica.DrainMarker;
@@ -38,6 +40,7 @@ public final class AdminService {
             TlsContexts tls,
             TrafficMonitor traffic,
             DrainMarker drainMarker,
+            HealthMonitor health,
             IdentityMonitor identity,
             Supplier<List<GroupEvent>> events,
             Supplier<List<NodeStatus.Alert>> alerts,
@@ -51,13 +54,10 @@ public final class AdminService {
         StatusReader statusReader = new StatusReader(node);
         NodeMetrics.registerGauges(registry, statusReader::readStatus);
         OverloadReporter.registerMetrics(registry, node.engine().getAdmissionControl());
+        HealthMetrics.registerGauges(registry, node.config(), node.health());
         NodeMetrics.registerCompactionGauges(registry, node.config(), node.store());
         routes.addPublicPage("/primary", _ -> answerCheck(statusReader.readStatus(), NodeStatus::isWritable));
-        routes.addPublicPage(
-                "/replica",
-                _ -> answerCheck(
-                        statusReader.readStatus(),
-                        status -> status.state() == NodeStatus.State.STREAMING && !status.drained()));
+        routes.addPublicPage("/replica", _ -> answerCheck(statusReader.readStatus(), NodeStatus::acceptsRoutedReads));
         routes.addEndpoint(NodeApi.STATUS, _ -> statusReader.readStatus());
         routes.addEndpoint(
                 NodeApi.EVENTS, _ -> new NodeApi.EventList(node.events().get()));

@@ -62,7 +62,8 @@ final class StatusReader {
                         .toList(),
                 measureResources(replication),
                 node.traffic().sampleTraffic(),
-                node.identity().findNamedGeneration());
+                node.identity().findNamedGeneration(),
+                node.health().getStatus());
     }
 
     private NodeStatus.Resources measureResources(ReplicationStatus replication) {

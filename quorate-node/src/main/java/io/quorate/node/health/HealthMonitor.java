@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.quorate.base.CloseableStack;
 import io.quorate.base.PeriodicTask;
 import io.quorate.cluster.MemoryProfile;
+import io.quorate.cluster.Names;
 import io.quorate.cluster.admin.NodeStatus;
 import io.quorate.node.disk.TableDiskProbe;
 import io.quorate.node.eligibility.ConditionFlag;
@@ -193,6 +194,15 @@ public final class HealthMonitor implements AutoCloseable {
                         ? received.report.slowness()
                         : null;
         return slowness == null ? null : slowness.describeCause();
+    }
+
+    public NodeStatus.Health getStatus() {
+        HealthDecision current = decision;
+        Slowness slowness = current.getSlowness();
+        return new NodeStatus.Health(
+                slowness == null ? null : Names.formatConstant(slowness.resource()),
+                current.isRecentlySlow(),
+                current.divertsReads());
     }
 
     public List<NodeStatus.Alert> listAlerts() {

@@ -61,7 +61,7 @@ final class NodeStatePublisher {
                 writableEpoch,
                 replica.isServingReads()
                         && !isStalledReplica
-                        && !backend.drainMarker().isDrained(),
+                        && !backend.divertsReads().getAsBoolean(),
                 backend.store().getServedIndex(),
                 replica.getApplyLag().toMillis(),
                 members,

@@ -21,13 +21,13 @@ import io.quorate.node.account.AccountRegistry;
 import io.quorate.node.account.Authenticator;
 import io.quorate.node.binlog.BinlogService;
 import io.quorate.node.metrics.TrafficMonitor;
-import io.quorate.node.replica.DrainMarker;
 import io.quorate.node.replica.Replica;
 import io.quorate.sql.session.SqlEngine;
 import io.quorate.store.Store;
 import java.util.List;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** Serves the MySQL protocol to clients and routers, on event loops of its own. */
@@ -35,7 +35,11 @@ public final class SqlListener implements AutoCloseable {
 
     private static final int SHUTDOWN_TIMEOUT_SECONDS = 2;
 
-    /** The parts of the node that execute what the listener receives. */
+    /**
+     * The parts of the node that execute what the listener receives.
+     *
+     * @param divertsReads whether routers should avoid this node although it serves reads, because it is drained or slow
+     */
     public record Backend(
             SqlEngine engine,
             CommitService commits,
@@ -44,7 +48,7 @@ public final class SqlListener implements AutoCloseable {
             AccountRegistry accounts,
             Pacer pacer,
             TrafficMonitor traffic,
-            DrainMarker drainMarker,
+            BooleanSupplier divertsReads,
             Supplier<RelayMessage.NodeIdentity> identity,
             BinlogService binaryLog) {}
 

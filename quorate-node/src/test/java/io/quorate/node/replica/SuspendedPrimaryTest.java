@@ -82,7 +82,7 @@ class SuspendedPrimaryTest implements InputExecutor {
 
     @Test
     void logsTheChoiceAndThenServes() {
-        sendRequest(
+        var _ = sendRequest(
                 callback -> commits.submit(EPOCH, new CheckEntry(CheckEntry.NO_VIEW, new byte[1]).encode(), callback));
         assertThat(protocolCalls).containsExactly("submit");
 

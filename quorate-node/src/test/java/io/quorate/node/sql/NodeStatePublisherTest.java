@@ -9,7 +9,6 @@ import io.quorate.mysql.relay.RelayCodec;
 import io.quorate.mysql.relay.RelayMessage;
 import io.quorate.mysql.server.ClientConnection;
 import io.quorate.mysql.server.ListenerLimits;
-import io.quorate.node.replica.DrainMarker;
 import io.quorate.node.replica.Replica;
 import io.quorate.replication.Membership;
 import io.quorate.replication.NodeId;
@@ -41,7 +40,7 @@ class NodeStatePublisherTest {
                     null,
                     null,
                     null,
-                    new DrainMarker(directory),
+                    () -> false,
                     () -> null,
                     null);
             AtomicInteger resetCount = new AtomicInteger();
