@@ -72,6 +72,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Node {{ $labels.node }} has {{ $value | humanizePercentage }} free disk space.
+      - alert: QuorateArchiveFailing
+        expr: quorate_archive_errors > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: The primary {{ $labels.instance }} cannot archive the log or renew the base backup.
+          command: quorate archive status
       - alert: QuorateCertificateExpiring
         expr: quorate_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

@@ -1,5 +1,6 @@
 package io.quorate.cli;
 
+import io.quorate.cli.archive.ArchiveCommand;
 import io.quorate.cli.bench.BenchCommand;
 import io.quorate.cli.bench.DemoCommand;
 import io.quorate.cli.common.CommandPreloader;
@@ -60,6 +61,7 @@ public final class Main implements IVersionProvider {
             MigrationCommand.class,
             ImportCommand.class,
             BackupCommand.class,
+            ArchiveCommand.class,
             SchemaCommand.class,
             CertificateCommand.class,
             CredentialsCommand.class,

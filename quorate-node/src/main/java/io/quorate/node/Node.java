@@ -25,6 +25,8 @@ import io.quorate.node.account.AccountRegistry;
 import io.quorate.node.admin.AdminService;
 import io.quorate.node.admin.ImportEndpoints;
 import io.quorate.node.admin.RecoveryEndpoints;
+import io.quorate.node.archive.ArchiveHost;
+import io.quorate.node.archive.ArchiveService;
 import io.quorate.node.binlog.BinlogService;
 import io.quorate.node.binlog.BinlogSource;
 import io.quorate.node.check.CheckContext;
@@ -125,6 +127,7 @@ public final class Node implements AutoCloseable {
     private final @Nullable MemoryGovernor memoryGovernor;
     private final BinlogService binaryLog;
     private final HealthMonitor health;
+    private final ArchiveService archive;
     private volatile @Nullable WarmUpTask warmUp;
     private volatile Deadline cacheWarmUp = Deadline.after(Duration.ZERO);
 
@@ -204,6 +207,18 @@ public final class Node implements AutoCloseable {
                         driver::createCommittedReader,
                         storage.getLogFiles()::getGroupId),
                 Duration.ofHours(options.cluster().binlogRetentionHours()));
+        archive = new ArchiveService(new ArchiveHost(
+                config,
+                options.credentials(),
+                store,
+                driver.getCommitService(),
+                driver.getReplica(),
+                conditions,
+                network,
+                driver::createCommittedReader,
+                storage.getLogFiles()::getGroupId,
+                ioScheduler,
+                () -> diskSpace.getAvailableBytes() < 0));
     }
 
     /** Returns once the node listens on all of its addresses. */
@@ -292,6 +307,7 @@ public final class Node implements AutoCloseable {
         migrations.start();
         resources.register(imports);
         resources.register(binaryLog).start();
+        resources.register(archive).start(routes, registry);
         startSqlListener(engine, accounts, identity, routes);
         startAdminServer(
                 routes, checks, createAdminDependencies(checks, migrations, disk, imports, identity, eventReplicator));
@@ -424,7 +440,8 @@ public final class Node implements AutoCloseable {
                                 disk.listAlerts(),
                                 health.listAlerts(),
                                 migrations.listAlerts(),
-                                imports.listAlerts())
+                                imports.listAlerts(),
+                                archive.listAlerts())
                         .flatMap(List::stream)
                         .toList(),
                 diskSpace,
@@ -475,6 +492,7 @@ public final class Node implements AutoCloseable {
     public void close() {
         long epoch = driver.getCommitService().getWritableEpoch();
         if (epoch != CommitService.NO_EPOCH) {
+            archive.flushBeforeShutdown();
             String outcome = createdEngine
                     .join()
                     .runAfterOpenTransactions(

@@ -142,7 +142,7 @@ public final class Applier {
                 case GROUP_VERSION -> raiseGroupVersion(index, GroupVersion.fromNumber(body.readByte()));
                 case RETENTION_HOLD -> changeRetentionHold(RetentionHold.Change.decode(body));
                 case ANCESTOR -> addAncestor(Ancestor.decodeEntry(body));
-                case MIGRATION, ACCOUNT, IMPORT, GROUP_NAME, EVENTS ->
+                case MIGRATION, ACCOUNT, IMPORT, GROUP_NAME, EVENTS, ARCHIVE ->
                     requireNonNull(handlers.get(kind), () -> "no handler for payload kind " + kind)
                             .applyEntry(index, body, batch);
             };

@@ -7,7 +7,6 @@ import io.quorate.base.SqlException;
 import io.quorate.mysql.PacketWriter;
 import io.quorate.replication.DurableState;
 import io.quorate.replication.budget.DiskUsage;
-import io.quorate.replication.budget.FileSystemSpace;
 import io.quorate.replication.budget.LogHold;
 import io.quorate.schema.value.GtidSet;
 import io.quorate.sql.api.BinaryLog;
@@ -36,9 +35,6 @@ public final class BinlogService implements BinaryLog, AutoCloseable {
 
     /** Each stream has a thread and a few MiB. */
     static final int MAX_STREAM_COUNT = 16;
-
-    /** The free space, in reserves, that the binary log leaves beyond what the log of absent members does. */
-    private static final int EXTRA_RESERVE_COUNT = 2;
 
     private static final Duration EXPIRY_INTERVAL = Duration.ofSeconds(10);
     private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(2);
@@ -136,10 +132,7 @@ public final class BinlogService implements BinaryLog, AutoCloseable {
         return groupId;
     }
 
-    /**
-     * Returns the hold on the entries of the retention period. It ends well before the free space limits a build, a
-     * compaction or a write, so the log shrinks ahead of them.
-     */
+    /** Returns the hold on the entries of the retention period. */
     public Optional<LogHold> createHold(DiskUsage usage) {
         // An empty node learns its group id later, and this is called regularly.
         if (knownGroupId == DurableState.NO_GROUP) {
@@ -148,11 +141,7 @@ public final class BinlogService implements BinaryLog, AutoCloseable {
         if (retention.isZero() || findContents().isEmpty()) {
             return Optional.empty();
         }
-        FileSystemSpace space = usage.getLogSpace();
-        long spareBytes =
-                space.getBytesAbove(FileSystemSpace.Threshold.RETENTION) - EXTRA_RESERVE_COUNT * space.reserveBytes();
-        return Optional.of(
-                new LogHold(expiredIndex, Math.clamp(usage.log().getSizeBytes() + spareBytes, 0, usage.maxLogBytes())));
+        return Optional.of(new LogHold(expiredIndex, usage.getReaderLogBytes()));
     }
 
     @Override

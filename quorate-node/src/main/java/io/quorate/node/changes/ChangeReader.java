@@ -60,7 +60,8 @@ public final class ChangeReader {
                 .toList();
     }
 
-    private Change decodeEntry(LogEntry entry, LogHistory history) {
+    /** {@code history} must cover the entry. */
+    public Change decodeEntry(LogEntry entry, LogHistory history) {
         long index = entry.index();
         if (entry.kind() != EntryKind.DATA) {
             return new Change(index, PayloadHeader.NO_COMMIT_TIME, null);

@@ -115,9 +115,10 @@ public final class DiskManager implements AutoCloseable {
         if (usage.tableSpace().isBelow(Threshold.RETENTION)) {
             usage = usage.withCompactionBytes(store.measureCompactionBytes());
         }
+        long readerLogBytes = usage.getReaderLogBytes();
         policy.setHolds(Stream.concat(
                         store.getRetentionHolds().values().stream()
-                                .map(hold -> new LogHold(hold.index(), hold.maxLogBytes())),
+                                .map(hold -> new LogHold(hold.index(), Math.min(hold.maxLogBytes(), readerLogBytes))),
                         consumers.binaryLog().createHold(usage).stream())
                 .toList());
         DiskDecision decision = policy.makeDecision(status, usage, nowMillis);

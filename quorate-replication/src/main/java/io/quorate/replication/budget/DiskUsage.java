@@ -16,6 +16,9 @@ public record DiskUsage(
         RetainedLog log,
         long minLogBytes,
         long maxLogBytes) {
+    /** The free space, in reserves, that the log of readers leaves beyond what the log of absent members does. */
+    private static final int READER_RESERVE_COUNT = 2;
+
     /** See {@link FileSystemSpace#compactionBytes}. */
     public DiskUsage withCompactionBytes(long byteCount) {
         return new DiskUsage(
@@ -28,6 +31,17 @@ public record DiskUsage(
 
     public FileSystemSpace getLogSpace() {
         return separateLogSpace == null ? tableSpace : separateLogSpace;
+    }
+
+    /**
+     * Returns the size up to which the log is kept for readers. It ends well before the free space limits a build, a
+     * compaction or a write, so the log shrinks ahead of them.
+     */
+    public long getReaderLogBytes() {
+        FileSystemSpace space = getLogSpace();
+        long spareBytes =
+                space.getBytesAbove(FileSystemSpace.Threshold.RETENTION) - READER_RESERVE_COUNT * space.reserveBytes();
+        return Math.clamp(log.getSizeBytes() + spareBytes, 0, maxLogBytes);
     }
 
     /** Returns the file system that has less space above {@code threshold}. */

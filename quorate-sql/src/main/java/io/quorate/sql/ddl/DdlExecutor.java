@@ -196,7 +196,10 @@ public final class DdlExecutor {
                 throw Suspension.planAgain();
             }
             try {
-                context.awaitCommit(service.changeCatalog(epoch, new CatalogEntry(changes, heldIds, result)));
+                context.awaitCommit(service.changeCatalog(
+                        epoch,
+                        new CatalogEntry(changes, heldIds, result),
+                        context.getOptions().user()));
             } catch (SqlException e) {
                 boolean wasRejected =
                         e.getCode() != ErrorCode.OUTCOME_UNKNOWN && e.getCode() != ErrorCode.WRITE_REFUSED;

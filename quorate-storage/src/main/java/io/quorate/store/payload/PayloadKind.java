@@ -16,7 +16,8 @@ public enum PayloadKind {
     RETENTION_HOLD(8),
     GROUP_NAME(9),
     ANCESTOR(10),
-    EVENTS(11);
+    EVENTS(11),
+    ARCHIVE(12);
 
     private static final List<PayloadKind> KINDS = List.of(values());
 

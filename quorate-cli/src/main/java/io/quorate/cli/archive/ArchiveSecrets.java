@@ -1,0 +1,133 @@
+package io.quorate.cli.archive;
+
+import io.quorate.base.Aead;
+import io.quorate.base.AtomicFiles;
+import io.quorate.base.OperationException;
+import io.quorate.cluster.ClusterConfig;
+import io.quorate.cluster.LocalPaths;
+import io.quorate.cluster.admin.archive.ArchiveAccess;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that name the archive's key and the S3 credentials. No secret is ever an argument. */
+final class ArchiveSecrets {
+    private static final int KEY_BYTES = 32;
+    private static final String DEFAULT_REGION = "us-east-1";
+    private static final Map<String, String> VARIABLES_BY_OPTION = Map.of(
+            "endpoint", "AWS_ENDPOINT_URL",
+            "region", "AWS_REGION",
+            "access_key_id", "AWS_ACCESS_KEY_ID",
+            "secret_access_key", "AWS_SECRET_ACCESS_KEY",
+            "session_token", "AWS_SESSION_TOKEN");
+
+    @Option(
+            names = "--key-file",
+            paramLabel = "FILE",
+            description = "The encryption key (default: archive-key in the credentials directory).")
+    private @Nullable Path keyFile;
+
+    @Option(
+            names = "--s3-options-file",
+            paramLabel = "FILE",
+            description =
+                    "Lines NAME=VALUE with endpoint, region, access_key_id and secret_access_key (default: archive-s3 in the credentials directory, or else the AWS_* variables).")
+    private @Nullable Path s3OptionsFile;
+
+    Path getKeyFile(ClusterConfig cluster) {
+        return keyFile != null ? keyFile : cluster.credentialsDirectory().resolve("archive-key");
+    }
+
+    /** Returns whether it has created the default key file. A file that the operator names must exist. */
+    boolean createMissingKey(ClusterConfig cluster) {
+        boolean isMissing = keyFile == null && Files.notExists(getKeyFile(cluster));
+        if (isMissing) {
+            AtomicFiles.writePrivateFile(
+                    getKeyFile(cluster), HexFormat.of().formatHex(Aead.generateRandomBytes(KEY_BYTES)) + "\n");
+        }
+        return isMissing;
+    }
+
+    ArchiveAccess readAccess(ClusterConfig cluster, String location) {
+        return new ArchiveAccess(
+                location,
+                readFile(getKeyFile(cluster), "the archive's key; pass --key-file")
+                        .strip(),
+                location.startsWith(ArchiveAccess.S3_SCHEME) ? readS3Options(cluster) : null);
+    }
+
+    /** Makes a directory absolute, because the nodes have other working directories. */
+    static String parseLocation(String text) {
+        if (text.startsWith(ArchiveAccess.S3_SCHEME) && !text.contains("@")) {
+            return text;
+        }
+        if (text.isBlank() || text.contains("://")) {
+            // The message omits the text, which may have a password.
+            throw OperationException.ofInvalidInput(
+                    "invalid archive location: expected a directory or s3://BUCKET/PREFIX");
+        }
+        try {
+            return LocalPaths.parsePath(text).toAbsolutePath().normalize().toString();
+        } catch (IllegalArgumentException e) {
+            throw OperationException.ofInvalidInput("invalid archive location: " + e.getMessage());
+        }
+    }
+
+    private ArchiveAccess.S3Options readS3Options(ClusterConfig cluster) {
+        Path file = s3OptionsFile != null
+                ? s3OptionsFile
+                : cluster.credentialsDirectory().resolve("archive-s3");
+        if (s3OptionsFile == null && Files.notExists(file)) {
+            return createS3Options(
+                    name -> System.getenv(VARIABLES_BY_OPTION.get(name)),
+                    name -> "set %s, or pass --s3-options-file".formatted(VARIABLES_BY_OPTION.get(name)));
+        }
+        Map<String, String> values = new HashMap<>();
+        List<String> lines =
+                readFile(file, "the S3 options").lines().map(String::strip).toList();
+        for (int index = 0; index < lines.size(); index++) {
+            String[] pair = lines.get(index).split("\\s*=\\s*", 2);
+            if (pair.length == 2 && VARIABLES_BY_OPTION.containsKey(pair[0])) {
+                values.put(pair[0], pair[1]);
+            } else if (!lines.get(index).isEmpty() && !lines.get(index).startsWith("#")) {
+                throw OperationException.ofInvalidInput("invalid line %d of %s: expected NAME=VALUE with a name of %s"
+                        .formatted(index + 1, file, new TreeSet<>(VARIABLES_BY_OPTION.keySet())));
+            }
+        }
+        return createS3Options(values::get, _ -> "add it to " + file);
+    }
+
+    /** The endpoint has no default, so that no host is contacted that the operator has not named. */
+    private static ArchiveAccess.S3Options createS3Options(
+            Function<String, @Nullable String> values, UnaryOperator<String> remedy) {
+        Function<String, Optional<String>> optional =
+                name -> Optional.ofNullable(values.apply(name)).filter(value -> !value.isBlank());
+        UnaryOperator<String> required = name -> optional.apply(name)
+                .orElseThrow(() -> OperationException.ofInvalidInput(
+                        "the S3 option %s is missing; %s".formatted(name, remedy.apply(name))));
+        return new ArchiveAccess.S3Options(
+                required.apply("endpoint"),
+                optional.apply("region").orElse(DEFAULT_REGION),
+                required.apply("access_key_id"),
+                required.apply("secret_access_key"),
+                optional.apply("session_token").orElse(null));
+    }
+
+    private static String readFile(Path file, String description) {
+        try {
+            return Files.readString(file);
+        } catch (IOException e) {
+            throw OperationException.ofFailure("cannot read " + description, e);
+        }
+    }
+}

@@ -1,0 +1,88 @@
+package io.quorate.cli.archive;
+
+import io.quorate.base.Deadline;
+import io.quorate.base.OperationException;
+import io.quorate.cluster.GroupConfig;
+import io.quorate.cluster.admin.ClusterClient;
+import io.quorate.cluster.admin.Empty;
+import io.quorate.cluster.admin.archive.ArchiveApi;
+import java.time.Duration;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code quorate archive enable}. */
+@Command(name = "enable", description = "Start to archive the log and base backups, or change the settings.")
+final class EnableCommand extends SettingsCommand {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+
+    /** Outlasts the retries after a failover or a restart. */
+    private static final Duration ERROR_TIMEOUT = Duration.ofSeconds(30);
+
+    @Option(
+            names = "--to",
+            required = true,
+            paramLabel = "DIRECTORY|s3://BUCKET/PREFIX",
+            description = "A directory must be mounted on every node's host.")
+    private String location = "";
+
+    @Option(
+            names = "--retention",
+            paramLabel = "DURATION",
+            description = "How far back a restore can go (default: 7d).")
+    private Duration retention = Duration.ofDays(7);
+
+    @Option(
+            names = "--backup-interval",
+            paramLabel = "DURATION",
+            description = "The time between base backups (default: 6h).")
+    private Duration backupInterval = Duration.ofHours(6);
+
+    @Option(names = "--wait", description = "Return once a restore is possible.")
+    private boolean waits;
+
+    @Mixin
+    private ArchiveSecrets secrets = new ArchiveSecrets();
+
+    @Override
+    protected void runCommand() {
+        String target = ArchiveSecrets.parseLocation(location);
+        selectGroups();
+        ClusterClient client = getClient();
+        if (secrets.createMissingKey(getCluster())) {
+            printDiagnostic("created the key %s. Keep a copy outside this cluster: nothing can be restored without it."
+                    .formatted(secrets.getKeyFile(getCluster())));
+        }
+        ArchiveApi.EnableRequest request =
+                new ArchiveApi.EnableRequest(secrets.readAccess(getCluster(), target), retention, backupInterval);
+        Deadline deadline = startOptionalDeadline();
+        changeGroups("enabled", group -> {
+            client.callPrimary(group, ArchiveApi.ENABLE, request, getTimeout());
+            LocationFiles.writeLocation(getCluster(), group.name(), target);
+            if (waits) {
+                waitUntilRestorable(group, deadline);
+            }
+        });
+    }
+
+    private void waitUntilRestorable(GroupConfig group, Deadline deadline) {
+        Deadline errorDeadline = Deadline.after(ERROR_TIMEOUT);
+        while (true) {
+            ArchiveApi.Status status = getClient().callPrimary(group, ArchiveApi.STATUS, Empty.INSTANCE, getTimeout());
+            if (status.restorable()) {
+                return;
+            }
+            if (status.location() == null) {
+                throw OperationException.ofFailure("the archive was disabled meanwhile");
+            }
+            if (status.errors().isEmpty()) {
+                errorDeadline = Deadline.after(ERROR_TIMEOUT);
+            }
+            if (deadline.isExpired() || (errorDeadline.isExpired() && status.backupNode() == null)) {
+                throw OperationException.ofFailure("the archive is enabled, but has no base backup yet: "
+                        + (status.errors().isEmpty() ? "timeout" : String.join("; ", status.errors())));
+            }
+            deadline.sleepAtMost(POLL_INTERVAL);
+        }
+    }
+}
