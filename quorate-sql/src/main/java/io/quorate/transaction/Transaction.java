@@ -396,7 +396,7 @@ public final class Transaction {
         trace.enterPhase(WritePhase.BATCH);
         Commit commit = new Commit(executor, trace);
         // Started before the submission, so that a step-down either refuses the entry or ends the timer.
-        CompletableFuture<Boolean> timer = startReplyTimer(commit);
+        CompletableFuture<Boolean> timer = startReplyTimer(commit, payload.length);
         // A large transaction finishes on a worker, which no hold may have to await after it has appended its entry.
         boolean finishesPromptly = !isLarge();
         // The monitor keeps finishCommit from running before the release when a worker thread commits.
@@ -423,9 +423,9 @@ public final class Transaction {
         });
     }
 
-    /** Returns null unless a build of one of the transaction's tables slows this session. */
-    private @Nullable CompletableFuture<Boolean> startReplyTimer(Commit commit) {
-        long delayNanos = 0;
+    /** Returns null unless a compaction backlog, or a build of one of the transaction's tables, slows this session. */
+    private @Nullable CompletableFuture<Boolean> startReplyTimer(Commit commit, int payloadBytes) {
+        long delayNanos = manager.store.reserveBulkWriteDelay(payloadBytes);
         CompletableFuture<?> release = Futures.COMPLETED;
         for (TableWrites writes : tables) {
             long tableId = writes.writer.tableId;
