@@ -16,6 +16,18 @@ public final class BlockDevices {
         return Path.of("/sys/dev/block", (device >> 8 & 0xfff) + ":" + ((device & 0xff) | (device >> 12 & 0xfff00)));
     }
 
+    /** Returns true only for ext4 without a journal, where a sync writes changed metadata in place. */
+    public static boolean lacksJournal(Path file) {
+        try {
+            String deviceName = String.valueOf(resolveSysfsDirectory(file).toRealPath().getFileName());
+            return Files.readString(Path.of("/sys/fs/ext4", deviceName, "journal_task"))
+                    .strip()
+                    .equals("<none>");
+        } catch (IOException | UnsupportedOperationException _) {
+            return false;
+        }
+    }
+
     /** Returns the number of requests above which a thread that submits another one blocks. */
     public static OptionalInt findQueueCapacity(Path file) {
         try {

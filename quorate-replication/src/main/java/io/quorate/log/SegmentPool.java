@@ -40,6 +40,7 @@ final class SegmentPool implements AutoCloseable {
     private final FileOpener opener;
     private final Path directory;
     private final int segmentBytes;
+    private final boolean isMetadataCheap;
     private final BlockingQueue<Path> freeFiles = new ArrayBlockingQueue<>(MAX_FREE_FILE_COUNT);
     private final ExecutorService executor = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("log-prewriter").daemon().factory());
@@ -51,7 +52,12 @@ final class SegmentPool implements AutoCloseable {
     /** Confined to the thread that takes files. */
     private long lastTakeNanos = System.nanoTime();
 
-    SegmentPool(FileOpener opener, Path directory, int segmentBytes) {
+    /**
+     * @param isMetadataCheap whether a sync that changes metadata needs just one more small write. That costs less than
+     *     the zeros, which double the bytes of a retained log (journal/build-pacing.md).
+     */
+    SegmentPool(FileOpener opener, Path directory, int segmentBytes, boolean isMetadataCheap) {
+        this.isMetadataCheap = isMetadataCheap;
         this.opener = opener;
         this.directory = directory;
         this.segmentBytes = segmentBytes;
@@ -110,7 +116,7 @@ final class SegmentPool implements AutoCloseable {
         }
         Path path = generatePath();
         try (FileChannel channel = openNewFile(path)) {
-            if (!areSyncsLarge || !FileAllocation.tryAllocate(path, segmentBytes)) {
+            if (!(areSyncsLarge || isMetadataCheap) || !FileAllocation.tryAllocate(path, segmentBytes)) {
                 writeZeros(channel, durationNanos);
             }
             channel.force(true);

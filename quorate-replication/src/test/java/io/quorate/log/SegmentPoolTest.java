@@ -20,16 +20,17 @@ final class SegmentPoolTest {
     private Path directory;
 
     @Test
-    void writesZerosOnlyWhileSyncsAreSmall() throws IOException {
+    void writesZerosOnlyWhileSyncsAreSmallAndMetadataIsCostly() throws IOException {
         assumeTrue(FileAllocation.tryAllocate(Files.createFile(directory.resolve("probe")), 1), "no fallocate");
 
-        assertThat(measurePrewrittenBytes("small", 16 << 10)).isGreaterThanOrEqualTo(SEGMENT_BYTES);
-        assertThat(measurePrewrittenBytes("large", 256 << 10)).isLessThan(SEGMENT_BYTES / 2);
+        assertThat(measurePrewrittenBytes("small", 16 << 10, false)).isGreaterThanOrEqualTo(SEGMENT_BYTES);
+        assertThat(measurePrewrittenBytes("large", 256 << 10, false)).isLessThan(SEGMENT_BYTES / 2);
+        assertThat(measurePrewrittenBytes("cheap", 16 << 10, true)).isLessThan(SEGMENT_BYTES / 2);
     }
 
-    private long measurePrewrittenBytes(String name, long bytesPerSync) throws IOException {
+    private long measurePrewrittenBytes(String name, long bytesPerSync, boolean isMetadataCheap) throws IOException {
         Path poolDirectory = Files.createDirectory(directory.resolve(name));
-        try (SegmentPool pool = new SegmentPool(FileOpener.DEFAULT, poolDirectory, SEGMENT_BYTES)) {
+        try (SegmentPool pool = new SegmentPool(FileOpener.DEFAULT, poolDirectory, SEGMENT_BYTES, isMetadataCheap)) {
             pool.setBytesPerSync(bytesPerSync);
             long startBytes = readThreadWrittenBytes();
             pool.prewriteFile(0);
