@@ -48,8 +48,6 @@ public final class ApplyLoop implements ApplyExecutor, ApplyQueue, AutoCloseable
 
     private static final long MAX_DEFERRAL_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
 
-    /** A build's workers would wait behind the longer writes, so nothing is deferred for this long after a task. */
-    private static final long RECENT_TASK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private static final long BLOCKED_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
@@ -78,7 +76,6 @@ public final class ApplyLoop implements ApplyExecutor, ApplyQueue, AutoCloseable
     private final CompletableFuture<Boolean> termination = new CompletableFuture<>();
     private Runnable progressListener = () -> {};
     private long deferralEndNanos = System.nanoTime();
-    private long lastTaskNanos = deferralEndNanos - RECENT_TASK_NANOS;
     private volatile boolean deferralAllowed;
 
     /** While true, the thread wakes by its timeout, and a new batch need not wake it. */
@@ -254,7 +251,6 @@ public final class ApplyLoop implements ApplyExecutor, ApplyQueue, AutoCloseable
         for (Task<?> task = tasks.peek(); task != null; task = tasks.peek()) {
             runTask(task);
             tasks.remove();
-            lastTaskNanos = startNanos;
             if (closed || System.nanoTime() - startNanos >= budgetNanos) {
                 return;
             }
@@ -316,7 +312,7 @@ public final class ApplyLoop implements ApplyExecutor, ApplyQueue, AutoCloseable
     private long applyDueBatches() {
         long startNanos = System.nanoTime();
         // Set before the other field is read, so that setDeferralAllowed either is seen or wakes this thread.
-        deferring = startNanos - deferralEndNanos < 0 && startNanos - lastTaskNanos >= RECENT_TASK_NANOS;
+        deferring = startNanos - deferralEndNanos < 0;
         if (deferring && deferralAllowed) {
             return deferralEndNanos - startNanos;
         }
