@@ -19,7 +19,8 @@ public final class BlockDevices {
     /** Returns true only for ext4 without a journal, where a sync writes changed metadata in place. */
     public static boolean lacksJournal(Path file) {
         try {
-            String deviceName = String.valueOf(resolveSysfsDirectory(file).toRealPath().getFileName());
+            String deviceName =
+                    String.valueOf(resolveSysfsDirectory(file).toRealPath().getFileName());
             return Files.readString(Path.of("/sys/fs/ext4", deviceName, "journal_task"))
                     .strip()
                     .equals("<none>");

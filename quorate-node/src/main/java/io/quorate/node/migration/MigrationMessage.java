@@ -22,8 +22,8 @@ sealed interface MigrationMessage {
     /** From the primary, from group version 2 on: the most advanced report of each build. */
     record Leaders(long epoch, List<BuildReport> builds) implements MigrationMessage {}
 
-    /** From the primary, for pacing. */
-    record WriteLatency(long epoch, LatencyReading reading) implements MigrationMessage {}
+    /** From the primary, for pacing. {@code isBehind} concerns the recipient's builds, and needs group version 4. */
+    record WriteLatency(long epoch, LatencyReading reading, boolean isBehind) implements MigrationMessage {}
 
     /** From the primary: asks for an immediate report. */
     record Reconfirm(long epoch, long round) implements MigrationMessage {}
@@ -81,11 +81,14 @@ sealed interface MigrationMessage {
                 writer.writeByte(RECONFIRM_TAG);
                 writer.writeVarLong(reconfirm.round());
             }
-            case WriteLatency(long _, LatencyReading reading) -> {
+            case WriteLatency(long _, LatencyReading reading, boolean isBehind) -> {
                 writer.writeByte(WRITE_LATENCY_TAG);
                 writer.writeVarLong(reading.limitNanos());
                 writer.writeLong(Double.doubleToLongBits(reading.excessFraction()));
                 writer.writeLong(Double.doubleToLongBits(reading.overloadFraction()));
+                if (isBehind) {
+                    writer.writeBoolean(true);
+                }
             }
             case Leaders leaders -> {
                 writer.writeByte(LEADERS_TAG);
@@ -117,7 +120,8 @@ sealed interface MigrationMessage {
                         new LatencyReading(
                                 reader.readVarLong(),
                                 Double.longBitsToDouble(reader.readLong()),
-                                Double.longBitsToDouble(reader.readLong())));
+                                Double.longBitsToDouble(reader.readLong())),
+                        reader.hasRemaining() && reader.readBoolean());
             case LEADERS_TAG -> new Leaders(epoch, reader.readList(() -> readBuild(reader)));
             case REPORT_TAG ->
                 new Report(

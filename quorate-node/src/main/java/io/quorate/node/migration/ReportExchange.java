@@ -46,6 +46,8 @@ final class ReportExchange {
     private static final Duration RESTART_TIMEOUT = Duration.ofSeconds(10);
 
     private static final double MAX_FRACTION_DEFICIT = 0.03;
+    /** A replica whose apply is later than this needs its processor time for that. */
+    private static final Duration MAX_LAG_FOR_CATCH_UP = Duration.ofSeconds(1);
 
     private record ReceivedReport(Report report, long timeNanos) {
         boolean isRecent() {
@@ -78,7 +80,7 @@ final class ReportExchange {
         try {
             switch (MigrationMessage.decode(bytes)) {
                 case Reconfirm reconfirm -> lastReconfirm = reconfirm;
-                case WriteLatency latency -> pacer.acceptWriteReading(latency.reading());
+                case WriteLatency latency -> pacer.acceptWriteReading(latency.reading(), latency.isBehind());
                 case Leaders received -> leaders = received.builds();
                 case Report report -> receiveReport(sender, report);
             }
@@ -104,7 +106,7 @@ final class ReportExchange {
                 .anyMatch(tracker -> tracker.isCatchingUp(System.nanoTime()));
     }
 
-    /** On the primary, also passes the write latency to the pacers if a build or a dry run uses them. */
+    /** On the primary, also passes the write latency to the pacers, or only its limit unless a build or a dry run uses them. */
     void sendReport(long availableDiskBytes, boolean hasDryRun, GroupVersion version) {
         RoleState role = replica.getRoleState();
         Member self = replica.getMembership().findMember(replica.getNodeId());
@@ -133,9 +135,10 @@ final class ReportExchange {
                 buildReports);
         reports.put(self.id(), new ReceivedReport(report, System.nanoTime()));
         if (primary.equals(self.id())) {
-            if (hasDryRun || !buildReports.isEmpty()) {
-                shareWriteLatency(role.epoch());
-            }
+            Optional<LatencyReading> reading = hasDryRun || !buildReports.isEmpty()
+                    ? pacer.pollWriteReading(System.nanoTime())
+                    : pacer.pollWriteLimit();
+            reading.ifPresent(present -> shareWriteLatency(role.epoch(), present, version));
         } else {
             messenger.sendMessage(primary, report.encode());
         }
@@ -167,29 +170,26 @@ final class ReportExchange {
         broadcastMessage(new Reconfirm(epoch, round).encode());
     }
 
-    private void shareWriteLatency(long epoch) {
-        pacer.pollWriteReading(System.nanoTime()).ifPresent(reading -> {
-            Map<NodeId, Double> fractions = new HashMap<>();
-            listVoters()
-                    .forEach(voter ->
-                            findReport(voter).ifPresent(report -> fractions.put(voter.id(), sumFractions(report))));
-            // The second highest fraction, so that one fast machine does not make all others count as behind.
-            double referenceFraction = fractions.values().stream()
-                    .sorted(Comparator.reverseOrder())
-                    .skip(1)
-                    .findFirst()
-                    .orElse(0.0);
-            fractions.forEach((node, fraction) -> {
-                boolean isBehind = fraction < referenceFraction - MAX_FRACTION_DEFICIT;
-                LatencyReading assigned = isOnAnotherHost(node)
-                        ? reading.keepOnlyBacklog()
-                        : isBehind ? reading.keepOnlyOverload() : reading;
-                if (node.equals(replica.getNodeId())) {
-                    pacer.acceptWriteReading(assigned);
-                } else {
-                    messenger.sendMessage(node, new WriteLatency(epoch, assigned).encode());
-                }
-            });
+    private void shareWriteLatency(long epoch, LatencyReading reading, GroupVersion version) {
+        Map<NodeId, Report> voterReports = new HashMap<>();
+        listVoters().forEach(voter -> findReport(voter).ifPresent(report -> voterReports.put(voter.id(), report)));
+        // The second highest fraction, so that one fast machine does not make all others count as behind.
+        double referenceFraction = voterReports.values().stream()
+                .map(ReportExchange::sumFractions)
+                .sorted(Comparator.reverseOrder())
+                .skip(1)
+                .findFirst()
+                .orElse(0.0);
+        voterReports.forEach((node, report) -> {
+            if (node.equals(replica.getNodeId())) {
+                pacer.acceptWriteReading(reading, false);
+                return;
+            }
+            boolean isBehind = version.isAtLeast(GroupVersion.V4)
+                    && sumFractions(report) < referenceFraction - MAX_FRACTION_DEFICIT
+                    && report.applyLag().compareTo(MAX_LAG_FOR_CATCH_UP) < 0;
+            LatencyReading assigned = isOnAnotherHost(node) ? reading.keepOnlyBacklog() : reading;
+            messenger.sendMessage(node, new WriteLatency(epoch, assigned, isBehind).encode());
         });
     }
 

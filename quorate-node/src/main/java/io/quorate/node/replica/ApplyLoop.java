@@ -48,7 +48,6 @@ public final class ApplyLoop implements ApplyExecutor, ApplyQueue, AutoCloseable
 
     private static final long MAX_DEFERRAL_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
 
-
     private static final long BLOCKED_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
     /** One task follows a shorter write. After a longer one, tasks get as much time as it took, so that they do not starve. */

@@ -10,13 +10,12 @@ public record LatencyReading(long limitNanos, double excessFraction, double over
     /** A single stall of a busy machine can delay a smaller share of one interval's requests. */
     private static final double MIN_BACKLOG_FRACTION = 0.25;
 
-    /** For a node that has lost time, as in a restart, and may be needed for the majority. */
-    public LatencyReading keepOnlyOverload() {
-        return new LatencyReading(limitNanos, overloadFraction, overloadFraction);
+    boolean showsBacklog() {
+        return overloadFraction >= MIN_BACKLOG_FRACTION;
     }
 
     /** For a node on another host, whose build can delay writes only through what its own signals measure. */
     public LatencyReading keepOnlyBacklog() {
-        return overloadFraction >= MIN_BACKLOG_FRACTION ? this : new LatencyReading(limitNanos, 0, 0);
+        return showsBacklog() ? this : new LatencyReading(limitNanos, 0, 0);
     }
 }

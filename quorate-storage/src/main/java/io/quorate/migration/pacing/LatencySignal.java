@@ -53,6 +53,10 @@ final class LatencySignal {
         return reading;
     }
 
+    synchronized long getLimit() {
+        return limitNanos;
+    }
+
     synchronized void setLimit(long nanos) {
         limitNanos = nanos;
     }

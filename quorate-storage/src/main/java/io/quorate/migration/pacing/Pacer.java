@@ -23,7 +23,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Pacer {
     /** In processors. No latency takes the budget below it, so that every build finishes. */
-    public static final double MIN_BUDGET = 0.5;
+    public static final double MIN_BUDGET = 0.6;
+
+    /** The floor of a replica that has lost time, as in a restart, and may be needed for the majority. */
+    static final double CATCH_UP_BUDGET = 2 * MIN_BUDGET;
 
     private static final long ADJUSTMENT_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
     /** The budget is steady when this share of the samples exceeds the limit, which keeps the p99 below it. */
@@ -33,10 +36,14 @@ public final class Pacer {
     /** For the same reason, no stall keeps the budget from growing for longer than this. */
     private static final long MAX_RECOVERY_NANOS = SECONDS.toNanos(10);
 
-    private static final long PROMOTION_PAUSE_NANOS = MILLISECONDS.toNanos(2000);
-    /** Lets a build finish however often the primary changes. */
-    private static final long MIN_PAUSE_INTERVAL_NANOS = 5 * PROMOTION_PAUSE_NANOS;
+    /** A pause lasts for this long after a promotion, and after each reading that shows its backlog. */
+    private static final long PAUSE_STEP_NANOS = MILLISECONDS.toNanos(500);
 
+    private static final long MAX_PAUSE_NANOS = SECONDS.toNanos(4);
+    /** Lets a build finish however often the primary changes. */
+    private static final long MIN_PAUSE_INTERVAL_NANOS = SECONDS.toNanos(10);
+
+    private static final String WRITE_SIGNAL_NAME = "write_latency";
     private static final double GAIN = 4;
     /** Clients should see at most 1.5 times their write p99, and they also wait where the node cannot measure it. */
     private static final double TOLERATED_WRITE_RATIO = 1.3;
@@ -59,8 +66,11 @@ public final class Pacer {
 
     private long adjustmentNanos = System.nanoTime();
     private long writeReadingNanos = adjustmentNanos;
-    private long nextPauseNanos = adjustmentNanos;
+    private long pauseStartNanos = adjustmentNanos - MIN_PAUSE_INTERVAL_NANOS;
+    private long pauseEndNanos = pauseStartNanos;
+    private boolean isBehind;
     private long lastEpoch;
+    private long polledLimitNanos;
     private volatile @Nullable String throttleReason;
 
     /** Creates a pacer that does not limit disk I/O. */
@@ -97,10 +107,20 @@ public final class Pacer {
         return Optional.of(writeLatency.takeReading());
     }
 
+    /** On the primary, outside migrations: returns a reading that has only the limit, if that has changed. */
+    public synchronized Optional<LatencyReading> pollWriteLimit() {
+        long previousNanos = polledLimitNanos;
+        polledLimitNanos = writeLatency.getLimit();
+        return polledLimitNanos == previousNanos
+                ? Optional.empty()
+                : Optional.of(new LatencyReading(polledLimitNanos, 0, 0));
+    }
+
     /** Uses a reading of the primary, and keeps its limit in case this node is promoted. */
-    public synchronized void acceptWriteReading(LatencyReading reading) {
+    public synchronized void acceptWriteReading(LatencyReading reading, boolean isBuildBehind) {
+        isBehind = isBuildBehind;
         writeLatency.setLimit(reading.limitNanos());
-        unusedReadings.put("write_latency", reading);
+        unusedReadings.put(WRITE_SIGNAL_NAME, reading);
     }
 
     /** Records the duration of a short read. A sample of the reads is enough. */
@@ -122,9 +142,9 @@ public final class Pacer {
 
     /** Pauses the builds while clients reconnect to a new primary and send their backlog (journal/failover-tail.md). */
     public synchronized void recordEpoch(long epoch, long nowNanos) {
-        if (epoch != lastEpoch && lastEpoch > 0 && nowNanos - nextPauseNanos >= 0) {
-            workerTime.reserve(PROMOTION_PAUSE_NANOS, nowNanos);
-            nextPauseNanos = nowNanos + MIN_PAUSE_INTERVAL_NANOS;
+        if (epoch != lastEpoch && lastEpoch > 0 && nowNanos - pauseStartNanos >= MIN_PAUSE_INTERVAL_NANOS) {
+            pauseStartNanos = nowNanos;
+            pauseEndNanos = nowNanos + PAUSE_STEP_NANOS;
         }
         lastEpoch = epoch;
     }
@@ -147,7 +167,9 @@ public final class Pacer {
 
     /** A node that is almost idle need not approach the maximum in steps, as long as its few requests are fast. */
     synchronized double getBudget(long nowNanos) {
-        return recoveryNanos > 0 || load.isLoaded(nowNanos) ? loadedBudget : workerCount;
+        return recoveryNanos > 0 || load.isLoaded(nowNanos)
+                ? Math.min(workerCount, Math.max(loadedBudget, isBehind ? CATCH_UP_BUDGET : MIN_BUDGET))
+                : workerCount;
     }
 
     /**
@@ -160,7 +182,8 @@ public final class Pacer {
             return pauseNanos;
         }
         adjustBudgetIfDue(nowNanos);
-        return workerTime.reserve((long) (workNanos / getBudget(nowNanos)), nowNanos);
+        long delayNanos = workerTime.reserve((long) (workNanos / getBudget(nowNanos)), nowNanos);
+        return Math.max(delayNanos, pauseEndNanos - nowNanos);
     }
 
     private void adjustBudgetIfDue(long nowNanos) {
@@ -173,6 +196,10 @@ public final class Pacer {
             // The load may have changed since the previous build.
             loadedBudget = MIN_BUDGET;
             recoveryNanos = 0;
+        }
+        LatencyReading writeReading = unusedReadings.get(WRITE_SIGNAL_NAME);
+        if (writeReading != null && writeReading.showsBacklog() && nowNanos - pauseStartNanos < MAX_PAUSE_NANOS) {
+            pauseEndNanos = nowNanos + PAUSE_STEP_NANOS;
         }
         localSignals.forEach((name, signal) -> unusedReadings.put(name, signal.takeReading()));
         Map.Entry<String, LatencyReading> worst = Collections.max(

@@ -1,13 +1,14 @@
 package io.quorate.migration.pacing;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import io.quorate.platform.IoBudget;
 import java.time.Instant;
-import java.util.Random;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Drives a primary's and a replica's pacer in simulated time, with one write each millisecond. */
@@ -36,7 +37,7 @@ class PacerTest {
         assertThat(getBudget(replica)).isEqualTo(WORKER_COUNT);
 
         nowNanos += 100 * MILLISECOND;
-        replica.acceptWriteReading(new LatencyReading(MILLISECOND, 1, 0));
+        replica.acceptWriteReading(new LatencyReading(MILLISECOND, 1, 0), false);
         replica.chargeWork(0, nowNanos);
 
         assertThat(getBudget(replica)).isEqualTo(Pacer.MIN_BUDGET);
@@ -58,7 +59,7 @@ class PacerTest {
     @ParameterizedTest
     @ValueSource(doubles = {1.5, 3, 6})
     void keepsSlowWritesBelowOnePercentAndUsesTheRoomThatLeaves(double limitingBudget) {
-        Random random = new Random(1);
+        double[] dueStallCount = {0};
         int[] remainingStallMillis = {0};
         int[] slowWriteCount = {0};
         double[] budgetSum = {0};
@@ -70,7 +71,9 @@ class PacerTest {
                 writeCount,
                 () -> {
                     budgetSum[0] += getBudget(replica);
-                    if (random.nextDouble() < 0.01 / 30 * Math.pow(getBudget(replica) / limitingBudget, 2)) {
+                    dueStallCount[0] += 0.01 / 30 * Math.pow(getBudget(replica) / limitingBudget, 2);
+                    if (dueStallCount[0] >= 1) {
+                        dueStallCount[0]--;
                         remainingStallMillis[0] = 30;
                     }
                     boolean isSlow = remainingStallMillis[0]-- > 0;
@@ -122,11 +125,51 @@ class PacerTest {
         assertThat(replica.chargeWork(0, nowNanos)).isZero();
 
         replica.recordEpoch(2, nowNanos);
-        assertThat(replica.chargeWork(0, nowNanos)).isGreaterThan(1900 * MILLISECOND);
+        assertThat(replica.chargeWork(0, nowNanos)).isEqualTo(500 * MILLISECOND);
 
         nowNanos += 3000 * MILLISECOND;
         replica.recordEpoch(3, nowNanos);
         assertThat(replica.chargeWork(0, nowNanos)).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 500", "1500, 2000", "9000, 4500"})
+    void pausesAfterAPromotionForAsLongAsItsBacklogLasts(int backlogMillis, int expectedMillis) {
+        simulateCommits(primary, 10_000, () -> 20, false);
+        replica.recordEpoch(1, nowNanos);
+        replica.recordEpoch(2, nowNanos);
+        int pauseMillis = 0;
+
+        for (; replica.chargeWork(0, nowNanos) > 0; pauseMillis++) {
+            long latencyMillis = pauseMillis < backlogMillis ? 200 : 20;
+            simulateCommits(primary, 1, () -> latencyMillis, true);
+        }
+
+        assertThat(pauseMillis).isCloseTo(expectedMillis, within(100));
+    }
+
+    @Test
+    void givesABuildThatIsBehindAHigherFloorUntilItHasCaughtUp() {
+        simulateCommits(primary, 10_000, () -> 20, false);
+        simulateCommits(primary, 1000, () -> 60, true);
+
+        replica.acceptWriteReading(new LatencyReading(MILLISECOND, 1, 0), true);
+        assertThat(getBudget(replica)).isEqualTo(Pacer.CATCH_UP_BUDGET);
+
+        replica.acceptWriteReading(new LatencyReading(MILLISECOND, 1, 0), false);
+        assertThat(getBudget(replica)).isEqualTo(Pacer.MIN_BUDGET);
+    }
+
+    @Test
+    void knowsTheLimitIfPromotedJustBeforeAMigration() {
+        for (int second = 0; second < 10; second++) {
+            simulateCommits(primary, 1000, () -> 20, false);
+            primary.pollWriteLimit().ifPresent(reading -> replica.acceptWriteReading(reading, false));
+        }
+
+        simulateCommits(replica, 10_000, () -> 20, true);
+
+        assertThat(getBudget(replica)).isEqualTo(WORKER_COUNT);
     }
 
     @Test
@@ -154,8 +197,8 @@ class PacerTest {
             committer.recordWriteLatency(latencyMillis.getAsLong() * MILLISECOND, nowNanos);
             if (isBuilding) {
                 committer.pollWriteReading(nowNanos).ifPresent(reading -> {
-                    primary.acceptWriteReading(reading);
-                    replica.acceptWriteReading(reading);
+                    primary.acceptWriteReading(reading, false);
+                    replica.acceptWriteReading(reading, false);
                 });
                 primary.chargeWork(0, nowNanos);
                 replica.chargeWork(0, nowNanos);

@@ -44,15 +44,15 @@ class ThrottleTest {
     @Test
     void delaysWorkerThatExceedsItsBudget() {
         pacer.recordAppliedEntries(1000, nowNanos);
-        pacer.acceptWriteReading(new LatencyReading(MILLISECOND, 1, 1));
+        pacer.acceptWriteReading(new LatencyReading(MILLISECOND, 1, 1), false);
         try (Throttle.WorkMeter meter = throttle.startTask()) {
             nowNanos += 1000 * MILLISECOND;
             processorNanos += 30 * MILLISECOND;
             meter.recordEntry(BYTES_PER_CLOCK_READ);
         }
 
-        // At half a processor the work takes 60 ms, of which the limiter's burst covers 20.
-        assertThat(pacer.chargeWork(0, nowNanos)).isBetween(38 * MILLISECOND, 40 * MILLISECOND);
+        // At 0.6 processors the work takes 50 ms, of which the limiter's burst covers 20.
+        assertThat(pacer.chargeWork(0, nowNanos)).isBetween(28 * MILLISECOND, 30 * MILLISECOND);
     }
 
     @ParameterizedTest
@@ -64,7 +64,7 @@ class ThrottleTest {
         for (int millis = 0; millis < 8000; millis++) {
             nowNanos += MILLISECOND;
             pacer.recordAppliedEntries(30, nowNanos);
-            pacer.acceptWriteReading(new LatencyReading(MILLISECOND, 1, 1));
+            pacer.acceptWriteReading(new LatencyReading(MILLISECOND, 1, 1), false);
             if (throttle.canStartTask()) {
                 try (Throttle.WorkMeter meter = throttle.startAdmittedTask()) {
                     long taskNanos = (taskCount++ % 2 == 0 ? firstMillis : secondMillis) * MILLISECOND;
@@ -74,8 +74,8 @@ class ThrottleTest {
             }
         }
 
-        assertThat(workerNanos / MILLISECOND).isCloseTo(firstMillis == 0 ? 0 : 4000, within(150L));
-        assertThat(taskCount).isGreaterThan(firstMillis == 0 ? 7999 : 95);
+        assertThat(workerNanos / MILLISECOND).isCloseTo(firstMillis == 0 ? 0 : 4800, within(150L));
+        assertThat(taskCount).isGreaterThan(firstMillis == 0 ? 7999 : 115);
     }
 
     @ParameterizedTest
