@@ -4,6 +4,7 @@ Each file records one design decision: the problem, the options with their figur
 [bugs/](bugs) has the cause and fix of each bug, and [checks/](checks) the reviews of tests and promises, and their leads.
 
 - [Reverts, notes, KILL and repeated ALTER TABLE statements](alter-statement-outcomes.md)
+- [The archive](archive.md)
 - [Node-local backfill against rows copied through the log](backfill-through-log.md)
 - [Keeping background work away from requests](background-scheduling.md)
 - [The baseline](baseline.md)

@@ -1,0 +1,49 @@
+# The archive
+
+**Problem.** A `DELETE` without `WHERE` could be undone only from the last manual backup. [log-history.md](log-history.md) made committed entries readable later;
+this entry is about keeping and replaying them. Unless a figure is given, the options were compared by reading the code.
+
+## Who uploads the log
+
+| Option | Result |
+|---|---|
+| A replica, with boundaries that the primary logs | Spares the primary a few percent of a core. It needs an assignment, a takeover rule, and a path for the progress back to the primary. |
+| **The primary** | Chosen. A promotion is the takeover. It uploads only applied entries, so a deposed primary writes nothing wrong, and overlapping segments are equal. |
+
+The progress is a retention hold, renewed every 10 s. An archived hold does not cause another, so an idle group writes nothing. A restore to a time needs an entry at or after that
+time, or the archive could not tell an idle group from a lost tail. The command therefore has the primary commit one. A heartbeat would have done that for a lost cluster too, at the
+price of an object every few seconds from each idle group; there the error names the last time, and `--until latest` takes it.
+
+Replicated holds now have the binary log's budget, which ends two reserves before that of absent members. **Limit:** a new primary whose log begins after the hold leaves a gap, although another node may have those entries.
+
+## Objects
+
+Names hold the indexes and times, so planning, status and pruning are one listing, and there is no catalog object to keep consistent or to lose. Each object has its own AES-GCM key
+from its name and a random salt. The tag is the checksum, and also detects exchanged objects. No object exceeds about 12 MiB, so no streaming mode or multipart upload is needed; a larger entry is split.
+
+| Incremental by | Result |
+|---|---|
+| A hash of each file | Reads the whole table for every backup, on a node whose disk is the bottleneck. |
+| **Node, name, size and modification time** | Chosen. Table files are immutable, and a checkpoint's hard links keep the time. Each new file is verified once, since later backups would inherit its damage. |
+
+The key is a file, and not derived from the admin token, which rotates and is lost with the cluster. Copying it and the S3 credentials to 600 hosts would not be one command, so
+they travel in the log, sealed as an import's source is. Of the two S3 clients, MinIO's brings Kotlin, OkHttp and a second Jackson; the AWS SDK runs on the JDK's HTTP connection. Its defaults read profiles and
+can ask an instance metadata service, so every such setting is fixed.
+
+## Restore
+
+The replay runs in the command, with the real `Applier`, handlers and builds, and compares each entry's outcome with the archived one. A whole group becomes an ordinary backup, whose
+restore pauses migrations only then. Replaying on a node would have survived the operator's terminal, but costs that node a second copy of the tables and its latency.
+
+| A table returns as | Result |
+|---|---|
+| `INSERT` statements | Takes locks, but every type, generated column and hidden key needs a lossless text form. |
+| **Row images in write entries** | Chosen. Exact, and the binary log shows them. The staging table's digest is compared before the rename, which also covers repeated requests and a client's write. |
+
+Foreign keys are left out. Kept, they would refer to today's parents, which may lack the rows, and would block or cascade changes of the live tables.
+
+`changes` needs the account, which no entry had. Payload format 3 adds it to DDL and to transactions of 10 rows or more, so the common write is unchanged. The primary
+summarizes those entries into small objects, because decoding them later would need the definitions and a download of the whole log.
+
+Changed tests: `StoreTest.refusesNewerFormats` uses payload format 4, because 3 now exists. `BinlogBenchmark` shares its writers with `ArchiveBenchmark`.
+
