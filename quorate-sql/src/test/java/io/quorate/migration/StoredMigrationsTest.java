@@ -37,6 +37,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -238,6 +239,23 @@ class StoredMigrationsTest implements ApplyExecutor {
             return applyEntry(cutOver).equals(ApplyResult.APPLIED);
         });
         assertThat(fixture.readRows()).hasSize(51).contains("[99, 0, missed]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void continuesADeferredBuildOnRequestOrForACommittedCutOver(boolean isRequested) {
+        CutOver cutOver = submitRewrite("m1", Controls.DEFAULT);
+        builds.setDeferredBuilds(Set.of(cutOver.buildId()));
+        assertThat(builds.listReports().getFirst().progress().waitReason()).isEqualTo("the replicas build first");
+
+        if (isRequested) {
+            builds.setDeferredBuilds(Set.of());
+            runTasksUntil(
+                    "the build is ready", () -> builds.listReports().getFirst().isReady());
+        }
+        applyWhenUnblocked(cutOver);
+
+        assertThat(getStage("m1")).isInstanceOf(Stage.Completed.class);
     }
 
     @Test
