@@ -39,6 +39,11 @@ final class BacklogDetector {
                 && sample.getMeanDelayNanos() >= baseDelayNanos + MIN_QUEUE_DELAY_NANOS;
     }
 
+    /** Returns whether one of the last few samples had a backlog. */
+    boolean isBacklogOngoing() {
+        return clearSampleCount < CLEAR_SAMPLE_COUNT;
+    }
+
     /** Takes every sample in order, and returns whether {@code sample} continues a persistent backlog. */
     boolean recordSample(LoadSample sample) {
         long stallNanos = Math.max(previousMaxDelayNanos, sample.maxDelayNanos());

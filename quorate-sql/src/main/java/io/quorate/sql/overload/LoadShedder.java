@@ -17,8 +17,8 @@ public final class LoadShedder {
     /** An event loop starts its statements in bursts, so the unused admissions of this much time are kept. */
     private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-    /** How long a refusal is reported. */
-    private static final long REPORT_NANOS = TimeUnit.SECONDS.toNanos(5);
+    /** How long a refusal is reported. It spans the pauses of the {@link RateController}. */
+    private static final long REPORT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private final LongSupplier nanoClock;
     private final BooleanSupplier isWarmingUp;

@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
 final class RateController {
     static final double UNLIMITED = Double.POSITIVE_INFINITY;
 
-    private static final double MIN_CAPACITY_FRACTION = 0.85;
+    private static final double MIN_CAPACITY_FRACTION = 0.82;
     private static final double DECREASE_FACTOR = 0.9;
 
     /** The limit rises by this fraction for each consecutive sample without a backlog, up to the maximum. */
@@ -26,9 +26,14 @@ final class RateController {
     private static final long RELEASE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** If refusals have not ended a backlog within this time, they pause, and the capacity is measured again. */
-    private static final long MAX_INEFFECTIVE_NANOS = TimeUnit.SECONDS.toNanos(10);
+    private static final long MAX_INEFFECTIVE_NANOS = TimeUnit.SECONDS.toNanos(6);
 
     private static final long MEASUREMENT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** Refusals that end no backlog only cost throughput, so each consecutive pause is twice as long, within these bounds. */
+    private static final long MIN_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private static final long MAX_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(8);
 
     private final BacklogDetector detector = new BacklogDetector();
     private double limit = UNLIMITED;
@@ -38,7 +43,8 @@ final class RateController {
     private long unusedNanos;
     private long unreachedNanos;
     private long ineffectiveNanos;
-    private long remainingMeasurementNanos;
+    private long nextPauseNanos = MIN_PAUSE_NANOS;
+    private long remainingPauseNanos;
     private boolean hasBacklog;
 
     boolean hasBacklog() {
@@ -49,14 +55,18 @@ final class RateController {
     double updateLimit(LoadSample sample, boolean isWarmingUp) {
         double weight = (double) sample.durationNanos() / (sample.durationNanos() + SMOOTHING_NANOS);
         throughput += weight * (sample.getAdmittedPerSecond() - throughput);
-        remainingMeasurementNanos = Math.max(0, remainingMeasurementNanos - sample.durationNanos());
+        remainingPauseNanos = Math.max(0, remainingPauseNanos - sample.durationNanos());
         boolean isPersistent = detector.recordSample(sample);
         hasBacklog = detector.hasBacklog(sample);
+        if (!detector.isBacklogOngoing()) {
+            nextPauseNanos = MIN_PAUSE_NANOS;
+            remainingPauseNanos = 0;
+        }
         if (isWarmingUp || sample.durationNanos() >= RELEASE_NANOS) {
             limit = UNLIMITED;
         } else if (limit != UNLIMITED) {
             adjustLimit(sample);
-        } else if (isPersistent && remainingMeasurementNanos == 0) {
+        } else if (isPersistent && remainingPauseNanos == 0) {
             adoptCapacity();
         }
         return limit;
@@ -66,12 +76,13 @@ final class RateController {
         boolean hasRefused = sample.refusedCount() > 0;
         unusedNanos = hasBacklog || hasRefused ? 0 : unusedNanos + sample.durationNanos();
         unreachedNanos = hasBacklog && !hasRefused ? unreachedNanos + sample.durationNanos() : 0;
-        ineffectiveNanos = hasBacklog ? ineffectiveNanos + sample.durationNanos() : 0;
+        ineffectiveNanos = detector.isBacklogOngoing() ? ineffectiveNanos + sample.durationNanos() : 0;
         if (unusedNanos >= RELEASE_NANOS) {
             limit = UNLIMITED;
         } else if (ineffectiveNanos >= MAX_INEFFECTIVE_NANOS) {
             limit = UNLIMITED;
-            remainingMeasurementNanos = MEASUREMENT_NANOS;
+            remainingPauseNanos = nextPauseNanos;
+            nextPauseNanos = Math.min(2 * nextPauseNanos, MAX_PAUSE_NANOS);
         } else if (hasBacklog && hasRefused) {
             increase = 0;
             limit = Math.max(MIN_CAPACITY_FRACTION * capacity, DECREASE_FACTOR * Math.min(limit, throughput));

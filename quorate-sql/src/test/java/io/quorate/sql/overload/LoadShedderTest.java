@@ -49,7 +49,7 @@ class LoadShedderTest {
         assertThat(shedder.isRefusing()).isTrue();
 
         runLoad(0.5, 1000);
-        assertThat(runLoad(0.5, 6000).refusedCount()).isZero();
+        assertThat(runLoad(0.5, 11_000).refusedCount()).isZero();
         assertThat(shedder.isRefusing()).isFalse();
     }
 
@@ -59,7 +59,7 @@ class LoadShedderTest {
         connectionCount = 8000;
         runLoad(0.5, 1000);
 
-        assertThat(runLoad(CLOSED_LOOP, 30_000).completedRate()).isGreaterThan(0.8);
+        assertThat(runLoad(CLOSED_LOOP, 60_000).completedRate()).isGreaterThan(0.88);
     }
 
     @ParameterizedTest
