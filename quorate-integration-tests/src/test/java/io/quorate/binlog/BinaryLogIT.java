@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -174,6 +175,26 @@ class BinaryLogIT {
             }
         } finally {
             admin.listNodeIds().forEach(node -> admin.blockPeers(node, List.of()));
+        }
+    }
+
+    /** Only one stream may hold the entry, which exceeds the buffers of a socket. */
+    @Test
+    void sendsALargeTransactionWhileOtherClientsAreStalledInIt() throws Exception {
+        try (Connection connection = CLUSTER.connectToPrimary("g1")) {
+            executeSql(connection, "REPLACE INTO shop.t VALUES (1, REPEAT('x', 6000000)), (2, REPEAT('y', 6000000))");
+            executeSql(connection, "REPLACE INTO shop.t VALUES (3, 'z')");
+        }
+        List<EventReader> readers = new ArrayList<>();
+        for (int count = 0; count < 3; count++) {
+            readers.add(connectToPrimary().requestGtids(start.gtids(), true));
+        }
+
+        // A client that was disconnected for its stall would lack the transactions.
+        for (EventReader reader : readers.reversed()) {
+            assertThat(reader.readTransactions())
+                    .filteredOn(event -> event.getType() == EventReader.XID)
+                    .hasSize(2);
         }
     }
 

@@ -32,6 +32,7 @@ final class BinlogDump implements BinlogCursor.Listener {
     private static final Duration UNREADABLE_TIMEOUT = Duration.ofSeconds(2);
 
     private static final int SEND_BYTES = 64 << 10;
+    private static final byte[] NO_PACKETS = {};
 
     private final BinlogSource source;
     private final long groupId;
@@ -233,9 +234,10 @@ final class BinlogDump implements BinlogCursor.Listener {
     }
 
     private void flushPackets() {
-        if (out.getLength() > 0) {
-            int byteCount = out.getLength();
-            target.sendPackets(out.drainBytes());
+        int byteCount = out.getLength();
+        // Even without new packets, this sends those that the target has kept in its file.
+        target.sendPackets(byteCount == 0 ? NO_PACKETS : out.drainBytes(), gate::isDelayingOthers);
+        if (byteCount > 0) {
             out.ensureCapacity(Math.min(byteCount, SEND_BYTES) * 5 / 4);
             lastSendNanos = System.nanoTime();
         }

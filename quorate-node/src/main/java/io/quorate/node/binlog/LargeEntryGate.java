@@ -5,8 +5,8 @@ import io.quorate.node.changes.Change;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.List;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 
 /** Lets one stream of a node at a time hold a large log entry in memory. Thread-safe. */
@@ -20,7 +20,7 @@ final class LargeEntryGate {
         List<Change> readChanges(int maxEntryBytes) throws IOException;
     }
 
-    private final Semaphore permit = new Semaphore(1, true);
+    private final ReentrantLock permit = new ReentrantLock(true);
 
     /** Passes the next changes to {@code consumer} and returns their number. Calls {@code progress} while it waits. */
     int consumeBatch(BatchReader reader, Runnable progress, Consumer<Change> consumer) throws IOException {
@@ -31,9 +31,14 @@ final class LargeEntryGate {
             try {
                 return consumeChanges(reader.readChanges(Integer.MAX_VALUE), progress, consumer);
             } finally {
-                permit.release();
+                permit.unlock();
             }
         }
+    }
+
+    /** Returns whether the calling stream holds a large entry while another waits. It then must not wait for its client. */
+    boolean isDelayingOthers() {
+        return permit.isHeldByCurrentThread() && permit.hasQueuedThreads();
     }
 
     private static int consumeChanges(List<Change> changes, Runnable progress, Consumer<Change> consumer) {
@@ -45,7 +50,7 @@ final class LargeEntryGate {
 
     private void acquirePermit(Runnable progress) throws InterruptedIOException {
         try {
-            while (!permit.tryAcquire(RETRY_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)) {
+            while (!permit.tryLock(RETRY_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)) {
                 progress.run();
             }
         } catch (InterruptedException _) {

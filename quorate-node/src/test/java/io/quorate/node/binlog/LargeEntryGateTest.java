@@ -4,12 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.log.CommittedLogReader.EntryTooLargeException;
 import io.quorate.node.changes.Change;
-import io.quorate.testing.ExpectedFailure;
+import io.quorate.testing.Polling;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 
 class LargeEntryGateTest {
@@ -24,14 +25,29 @@ class LargeEntryGateTest {
         assertThat(consumeDuringStall(SMALL_ENTRY_BYTES)).containsExactly(CHANGE);
     }
 
+    /** The stalled stream leaves its write once the gate says so, as {@link DumpTarget#sendPackets} does. */
     @Test
-    void sendsALargeEntryWhileAnotherStreamIsStalledInALargeOne() {
-        List<Change> changes = consumeDuringStall(LARGE_ENTRY_BYTES);
+    void sendsALargeEntryWhileAnotherStreamIsStalledInALargeOne() throws Exception {
+        List<Change> changes = new ArrayList<>();
+        FutureTask<Integer> otherStream = new FutureTask<>(() -> gate.consumeBatch(
+                maxEntryBytes -> {
+                    if (maxEntryBytes < LARGE_ENTRY_BYTES) {
+                        throw createTooLargeException(maxEntryBytes);
+                    }
+                    return List.of(CHANGE);
+                },
+                () -> assertThat(gate.isDelayingOthers()).isFalse(),
+                changes::add));
 
-        // The delay ends with the stall.
-        assertThat(consumeEntry(LARGE_ENTRY_BYTES, () -> {})).containsExactly(CHANGE);
-        ExpectedFailure.assertStillFails(
-                "bug-stalled-consumer-delays-others", () -> assertThat(changes).containsExactly(CHANGE));
+        consumeEntry(LARGE_ENTRY_BYTES, () -> {
+            assertThat(gate.isDelayingOthers()).isFalse();
+            Thread.ofPlatform().daemon().start(otherStream);
+            Polling.waitUntil("the stalled stream must stop waiting", gate::isDelayingOthers);
+            assertThat(otherStream).isNotDone();
+        });
+
+        assertThat(otherStream.get()).isEqualTo(1);
+        assertThat(changes).containsExactly(CHANGE);
     }
 
     /** Returns the changes that a second stream gets while the first is blocked in sending a large entry. */
