@@ -13,6 +13,7 @@ public enum WriteOutcome {
 
     public static final int NOT_PRIMARY_ERROR = 1290;
     public static final int RESTART_TRANSACTION_ERROR = 1213;
+    public static final int OVERLOAD_ERROR = 1637;
     private static final int UNKNOWN_OUTCOME_ERROR = 1180;
 
     public static WriteOutcome classifyFailure(SQLException failure) {

@@ -47,6 +47,8 @@ public enum Fault {
     RESTORED_MACHINE_IN_MAJORITY,
     /** As {@link #OLD_DISK_IN_MAJORITY}, but the node keeps its log, and its tables predate a rebuild from peers. */
     OLD_TABLES_IN_MAJORITY,
+    /** Hundreds of further clients write as fast as they can. A write that the primary refuses must have no effect. */
+    OVERLOAD,
     SWITCHOVER,
     /** A switchover and a failover are requested while the primary is killed. */
     CONCURRENT_PROMOTIONS,

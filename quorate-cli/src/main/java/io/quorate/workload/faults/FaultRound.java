@@ -117,6 +117,7 @@ final class FaultRound {
             case OLD_DISK_IN_MAJORITY -> restoreDiskInMajority(injector::restoreDisk);
             case RESTORED_MACHINE_IN_MAJORITY -> restoreDiskInMajority(this::restoreMachine);
             case OLD_TABLES_IN_MAJORITY -> restoreTablesInMajority();
+            case OVERLOAD -> injectAndHold(() -> workload.runOverload(primary));
             case SWITCHOVER -> injectAndHold(() -> runConcurrently(() -> admin.switchOver(replicas.getFirst())));
             case CONCURRENT_PROMOTIONS ->
                 killPrimaryDuring(

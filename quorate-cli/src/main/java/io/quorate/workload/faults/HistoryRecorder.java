@@ -47,7 +47,7 @@ final class HistoryRecorder {
         failedReads.add(new History.FailedRead(
                 node,
                 TimeRange.endNow(startNanos),
-                WriteOutcome.isUnavailable(failure),
+                WriteOutcome.isUnavailable(failure) || failure.getErrorCode() == WriteOutcome.OVERLOAD_ERROR,
                 SqlSession.describeFailure(failure)));
     }
 

@@ -25,6 +25,11 @@ public final class ListWorkload implements AutoCloseable {
     private static final int MAX_AUDIT_INTERVAL_SECONDS = 10;
     private static final int REQUESTS_PER_CONNECTION_SECOND = 150;
 
+    /** More than a node lets wait without a refusal. */
+    private static final int OVERLOAD_CLIENT_COUNT = 800;
+
+    private static final Duration OVERLOAD_DURATION = Duration.ofSeconds(6);
+
     private final TargetGroup group;
     private final List<SqlEndpoint> nodes;
     private final GroupAdmin admin;
@@ -59,6 +64,19 @@ public final class ListWorkload implements AutoCloseable {
     /** Adds clients that only write, and only while their node is primary. */
     void addWriteLoad(int writesPerSecond) {
         startClients(writesPerSecond, (client, interval) -> client.sendWrites(interval, tasks, () -> !writesSuspended));
+    }
+
+    /** Runs many further clients, which write on the node without a pause while it is primary. */
+    void runOverload(String nodeId) {
+        try (Tasks clients = new Tasks()) {
+            for (int index = 0; index < OVERLOAD_CLIENT_COUNT; index++) {
+                ListClient client =
+                        new ListClient(group.getEndpoints().getNode(nodeId), keys, recorder, random.split());
+                clients.start("overload-" + index, () -> client.sendWrites(Duration.ofNanos(1), clients, () -> true));
+            }
+            Timing.sleep(OVERLOAD_DURATION);
+            clients.stop(ListClient.RESPONSE_TIMEOUT);
+        }
     }
 
     private void startClients(int requestsPerSecond, BiConsumer<ListClient, Duration> loop) {
