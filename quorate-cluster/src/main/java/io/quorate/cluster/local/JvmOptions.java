@@ -42,6 +42,8 @@ public final class JvmOptions {
             "-XX:MaxTenuringThreshold=1",
             // The young generation is fixed, so a larger heap would not shorten the pauses (journal/memory-budget.md).
             "-XX:GCTimeRatio=1",
+            // No marking starts during mixed collections, and large transactions fill the heap within eight of them.
+            "-XX:G1MixedGCCountTarget=2",
             "-XX:MetaspaceSize=128m",
             "-XX:ParallelGCThreads=4",
             "-XX:CICompilerCount=3",

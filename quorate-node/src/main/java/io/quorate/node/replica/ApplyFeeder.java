@@ -16,6 +16,16 @@ import org.jspecify.annotations.Nullable;
 final class ApplyFeeder {
     private static final int MAX_QUEUED_BYTES = 4 << 20;
     private static final int MAX_BATCH_BYTES = 128 << 10;
+
+    /** The apply of a batch of this size can take so long that the writes behind it must not wait for it. */
+    private static final int LARGE_BATCH_BYTES = 2 << 20;
+
+    /** The writes that may be acknowledged behind a large batch. Their row images stay in memory until they are applied. */
+    private static final int MAX_BYTES_BEHIND_LARGE_BATCH = 8 << 20;
+
+    /** The time for a large batch and the backlog behind it, after which replies wait for apply again: 10 MB/s. */
+    private static final long LARGE_BATCH_NANOS_PER_BYTE = 100;
+
     private static final long COMMIT_TIME_RESOLUTION_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
     /** The resolution becomes coarser as the lag grows, which keeps the number of commit times logarithmic. */
@@ -36,11 +46,19 @@ final class ApplyFeeder {
     private final CommitReplies replies;
     private final LongSupplier nanoClock;
     private long queuedIndex;
+
+    /** The last large batch of this primary, and the time until which it explains a lag of apply. */
+    private long largeBatchIndex;
+
+    private long largeBatchBytes;
+    private long largeBatchEndNanos;
+
     private volatile long commitIndex;
     private volatile @Nullable CommitTime oldestCommitTime;
 
     ApplyFeeder(EntrySource log, ApplyQueue apply, CommitReplies replies, LongSupplier nanoClock) {
         this.nanoClock = nanoClock;
+        largeBatchEndNanos = nanoClock.getAsLong();
         this.replies = replies;
         this.log = log;
         this.apply = apply;
@@ -67,7 +85,20 @@ final class ApplyFeeder {
 
     /** Returns whether committed entries wait because the apply queue is full. */
     boolean isQueueFull() {
-        return hasUnqueuedEntries() && apply.getQueuedBytes() >= MAX_QUEUED_BYTES;
+        return hasUnqueuedEntries() && !hasQueueSpace();
+    }
+
+    private boolean hasQueueSpace() {
+        long queuedBytes = apply.getQueuedBytes();
+        if (queuedBytes < MAX_QUEUED_BYTES) {
+            return true;
+        }
+        long unappliedLargeBytes = apply.getAppliedIndex() < largeBatchIndex ? largeBatchBytes : 0;
+        return isLagExpected() && queuedBytes - unappliedLargeBytes < MAX_BYTES_BEHIND_LARGE_BATCH;
+    }
+
+    private boolean isLagExpected() {
+        return nanoClock.getAsLong() - largeBatchEndNanos < 0;
     }
 
     void advanceCommitIndex(long index) {
@@ -92,9 +123,7 @@ final class ApplyFeeder {
             CommitTime oldest = commitTimes.getFirst();
             if (oldest.lastIndex() <= queuedIndex) {
                 commitTimes.removeFirst();
-            } else if (appliedIndex < snapshotIndex
-                    || apply.getQueuedBytes() >= MAX_QUEUED_BYTES
-                    || !queueBatch(oldest)) {
+            } else if (appliedIndex < snapshotIndex || !hasQueueSpace() || !queueBatch(oldest)) {
                 break;
             }
         }
@@ -111,8 +140,18 @@ final class ApplyFeeder {
                 : available.size();
         List<LogEntry> entries = available.subList(0, (int) Math.min(maxCount, commitTime.lastIndex() - queuedIndex));
         queuedIndex += entries.size();
-        Queue<PendingCommit> commits = replies.takeCommits(queuedIndex, measureApplyLag());
-        apply.queueBatch(new CommittedBatch(entries, EntryLists.measureBytes(entries), commitTime.nanos(), commits));
+        long byteCount = EntryLists.measureBytes(entries);
+        // One at a time, so that continuous large writes are slowed down to the rate of apply.
+        if (byteCount >= LARGE_BATCH_BYTES
+                && replies.hasUnqueuedCommits()
+                && apply.getAppliedIndex() >= largeBatchIndex) {
+            largeBatchIndex = queuedIndex;
+            largeBatchBytes = byteCount;
+            largeBatchEndNanos = nanoClock.getAsLong() + byteCount * LARGE_BATCH_NANOS_PER_BYTE;
+        }
+        Queue<PendingCommit> commits =
+                replies.takeCommits(queuedIndex, isLagExpected() ? Duration.ZERO : measureApplyLag());
+        apply.queueBatch(new CommittedBatch(entries, byteCount, commitTime.nanos(), commits));
         return true;
     }
 }

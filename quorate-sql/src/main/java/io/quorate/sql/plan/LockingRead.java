@@ -6,6 +6,7 @@ import io.quorate.language.syntax.Statement;
 import io.quorate.sql.access.AccessPath;
 import io.quorate.sql.access.LockingScan;
 import io.quorate.transaction.LockedRow;
+import io.quorate.transaction.LockedRowList;
 import io.quorate.transaction.RowLocker;
 import io.quorate.transaction.TableLayout;
 import io.quorate.transaction.TableWrites;
@@ -94,7 +95,7 @@ public record LockingRead(
         // InnoDB has semi-consistent reads under the same conditions.
         boolean semiConsistent =
                 update && !context.getTransaction().isRepeatableRead() && path.getIndexNumber() == TableLayout.PRIMARY;
-        List<LockedRow> rows = new ArrayList<>();
+        List<LockedRow> rows = new LockedRowList(path.getTable());
         boolean isExhausted = scan.visitRows(residual == null, semiConsistent, row -> {
             if (!matchesResidual(row, context)) {
                 return true;
