@@ -69,6 +69,13 @@ final class FaultsCommand extends WorkloadCommand {
             description = "From clients that only write (default: ${DEFAULT-VALUE}).")
     private int additionalWritesPerSecond;
 
+    // Off by default, because its migrations shift the cut-overs at which the faults are aimed. Turn it on after a
+    // change of locking or constraints (journal/foreign-keys.md).
+    @Option(
+            names = "--foreign-keys",
+            description = "Also write and migrate tables with foreign keys, and look for orphans.")
+    private boolean checksForeignKeys;
+
     @Option(names = "--history", paramLabel = "FILE", description = "Write the recorded history as JSON.")
     private @Nullable Path historyFile;
 
@@ -96,7 +103,8 @@ final class FaultsCommand extends WorkloadCommand {
                 faults.isEmpty() ? List.of(Fault.values()) : faults,
                 scenarios.isEmpty() ? List.of(MigrationScenario.values()) : scenarios,
                 historyFile,
-                this::logProgress);
+                this::logProgress,
+                checksForeignKeys);
         RunningGroup runningGroup = findRunningGroup(groupName, false);
         if (runningGroup != null) {
             return FaultBench.runWithExternalFaults(runningGroup, settings, stopOptions::isFinished);

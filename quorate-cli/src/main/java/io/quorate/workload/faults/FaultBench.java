@@ -63,7 +63,9 @@ public final class FaultBench {
     private static FaultReport recordAndCheck(TargetGroup group, FaultSettings settings, Consumer<FaultBench> driver) {
         settings.log().accept("recording with seed=" + settings.seed());
         try (ListWorkload workload =
-                new ListWorkload(group, settings.rowCount(), settings.requestsPerSecond(), settings.seed())) {
+                        new ListWorkload(group, settings.rowCount(), settings.requestsPerSecond(), settings.seed());
+                ReferenceWorkload references =
+                        settings.checksForeignKeys() ? new ReferenceWorkload(group, settings.seed()) : null) {
             workload.addWriteLoad(settings.additionalWritesPerSecond());
             FaultBench bench = new FaultBench(group, settings, workload);
             Findings recoveryFailures = new Findings();
@@ -76,9 +78,11 @@ public final class FaultBench {
             } catch (OperationException e) {
                 failureHandler.accept(e);
             }
+            List<Check> referenceChecks = references == null ? List.of() : references.finishChecks();
             History history = workload.finishHistory(failureHandler);
             Check recovery = Check.requireNone("recovery_after_faults", recoveryFailures.summarize());
             List<Check> groupChecks = new ArrayList<>(List.of(recovery));
+            groupChecks.addAll(referenceChecks);
             groupChecks.addAll(StorageChecks.runChecks(group, recovery.passed()));
             FaultReport report = FaultReport.checkHistory(history, groupChecks, settings.seed(), bench.injectedFaults);
             if (settings.historyFile() != null) {

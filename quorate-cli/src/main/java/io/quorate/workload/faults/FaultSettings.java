@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param faults each is used once, in random order, before any is repeated
  * @param scenarios are drawn like {@code faults}, and independently of them
  * @param historyFile receives the recorded history as JSON
+ * @param checksForeignKeys whether to run the {@link ReferenceWorkload} too
  */
 public record FaultSettings(
         int rowCount,
@@ -25,4 +26,30 @@ public record FaultSettings(
         List<Fault> faults,
         List<MigrationScenario> scenarios,
         @Nullable Path historyFile,
-        Consumer<String> log) {}
+        Consumer<String> log,
+        boolean checksForeignKeys) {
+    public FaultSettings(
+            int rowCount,
+            int requestsPerSecond,
+            int additionalWritesPerSecond,
+            long seed,
+            int roundCount,
+            int cutOverPercent,
+            List<Fault> faults,
+            List<MigrationScenario> scenarios,
+            @Nullable Path historyFile,
+            Consumer<String> log) {
+        this(
+                rowCount,
+                requestsPerSecond,
+                additionalWritesPerSecond,
+                seed,
+                roundCount,
+                cutOverPercent,
+                faults,
+                scenarios,
+                historyFile,
+                log,
+                false);
+    }
+}
