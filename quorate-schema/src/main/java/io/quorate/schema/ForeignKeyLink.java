@@ -35,17 +35,20 @@ public record ForeignKeyLink(
             }
             parentColumnIds.add(referenced.id());
         }
-        int parentIndex = findParentIndex(parent, parentColumnIds);
+        int childIndex = key.findChildIndex(child);
+        // As in MySQL, a self-reference needs two indexes.
+        int parentIndex = findParentIndex(parent, parentColumnIds, key.referencesTable(child) ? childIndex : -1);
         if (parentIndex < 0) {
             throw createMissingError(ErrorCode.MISSING_PARENT_KEY, "unique key", key);
         }
-        return new ForeignKeyLink(key, child, key.findChildIndex(child), parent, parentIndex);
+        return new ForeignKeyLink(key, child, childIndex, parent, parentIndex);
     }
 
-    /** Returns the position of the first unique index of {@code parent} on exactly the whole columns, or -1. */
-    public static int findParentIndex(TableDefinition parent, List<Integer> columnIds) {
+    /** Returns the position of the first unique index of {@code parent} on exactly the whole columns, other than {@code excludedIndex}, or -1. */
+    public static int findParentIndex(TableDefinition parent, List<Integer> columnIds, int excludedIndex) {
         return IntStream.range(0, parent.indexes().size())
-                .filter(number -> parent.indexes().get(number).isUniqueKeyOf(columnIds))
+                .filter(number ->
+                        number != excludedIndex && parent.indexes().get(number).isUniqueKeyOf(columnIds))
                 .findFirst()
                 .orElse(-1);
     }

@@ -81,4 +81,10 @@ public record Migration(
                 wasPostponed,
                 attachedIds);
     }
+
+    /** Returns whether the migration is running, and must validate foreign keys before its cut-over. */
+    public boolean validatesForeignKeys() {
+        return stage instanceof Stage.Running running
+                && !spec.listValidatedKeys(running.plan()).isEmpty();
+    }
 }

@@ -34,7 +34,7 @@ public sealed interface MigrationEntry {
         }
     }
 
-    /** Records that every row below the encoded primary key {@code nextKey} has its number. Needs group version 2. */
+    /** Records that every row below the encoded primary key {@code nextKey} has its number. Needs group version 2. For a running migration that validates foreign keys, it holds the position of that validation. */
     record NumberingCheckpoint(String id, int attempt, byte[] nextKey) implements MigrationEntry {}
 
     /** Starts a migration that is first in its table's queue. */

@@ -143,7 +143,8 @@ public final class MigrationStateMachine {
 
     private void applyNumberingCheckpoint(MigrationEntry.NumberingCheckpoint checkpoint) {
         Migration migration = getMigration("number the rows of", checkpoint.id());
-        if (migration.stage() instanceof Stage.Queued && migration.attempt() == checkpoint.attempt()) {
+        boolean isResumable = migration.stage() instanceof Stage.Queued || migration.validatesForeignKeys();
+        if (isResumable && migration.attempt() == checkpoint.attempt()) {
             environment.saveNumberingKey(checkpoint.id(), checkpoint.nextKey());
         }
     }
@@ -165,7 +166,12 @@ public final class MigrationStateMachine {
 
     private void startMigration(long index, Migration migration, MigrationPlan plan) {
         Stage.Running running = new Stage.Running(index, plan.assignKeyspaceIds(environment::allocateKeyspaceId));
-        saveMigration(migration.withStage(running));
+        Migration started = migration.withStage(running);
+        saveMigration(started);
+        if (started.validatesForeignKeys()) {
+            // The position of the validation replaces that of a numbering.
+            environment.saveNumberingKey(migration.getId(), new byte[0]);
+        }
         environment.openBuild(migration, running);
     }
 

@@ -69,7 +69,7 @@ public final class StoredMigrations implements EntryHandler, MigrationEnvironmen
         return visibleMigrations;
     }
 
-    /** Returns the encoded primary key at which a queued migration continues to number rows, or null for the first. */
+    /** Returns the encoded primary key at which a queued migration continues to number rows, or null for the first. For a running one, returns the position of its validation of foreign keys. */
     public byte @Nullable [] findNumberingKey(String id) {
         byte[] key = store.readMetadata(NUMBERING_KEY_PREFIX + id);
         return key == null || key.length == 0 ? null : key;
@@ -132,7 +132,7 @@ public final class StoredMigrations implements EntryHandler, MigrationEnvironmen
     @Override
     public void saveMigration(Migration migration) {
         applier.getBatch().putMetadata(KEY_PREFIX + migration.getId(), MigrationCodec.encodeMigration(migration));
-        if (!(migration.stage() instanceof Stage.Queued)) {
+        if (!(migration.stage() instanceof Stage.Queued) && !migration.validatesForeignKeys()) {
             applier.getBatch().deleteMetadata(NUMBERING_KEY_PREFIX + migration.getId());
         }
         applier.getBatch().runAfterWrite(() -> {

@@ -178,6 +178,10 @@ final class MigrationDescriber {
         if (!Majority.isReached(countNodes(nodes, ShadowProgress.Phase.READY), nodes.size())) {
             return new Status(State.RUNNING, countNodes(nodes, ShadowProgress.Phase.FAILED) > 0 ? waitReason : null);
         }
+        Optional<String> validation = drivers.findDriver(migration).flatMap(MigrationDriver::describeValidation);
+        if (validation.isPresent()) {
+            return new Status(State.RUNNING, validation.get());
+        }
         if (migration.controls().postponeCutOver()) {
             return new Status(
                     State.READY, "cut-over postponed; run 'quorate migration complete " + migration.getId() + "'");

@@ -23,6 +23,7 @@ import io.quorate.replication.NodeId;
 import io.quorate.schema.RowNumberColumn;
 import io.quorate.schema.TableDefinition;
 import io.quorate.sql.session.SqlEngine;
+import io.quorate.store.Store;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -54,6 +55,7 @@ final class MigrationDriver {
             LocalBuilds builds,
             Supplier<SqlEngine> engine,
             Runnable stepRequester,
+            Store store,
             LongPredicate isRewriteDelayed,
             Supplier<BuildOrder> buildOrder) {}
 
@@ -69,6 +71,7 @@ final class MigrationDriver {
     private volatile List<Conflict> conflicts = List.of();
     private volatile @Nullable String waitReason;
     private volatile @Nullable PacedNumbering numbering;
+    private volatile @Nullable PacedValidation validation;
 
     MigrationDriver(Services services, long epoch, LongSupplier roundNumbers, CutOverGuard cutOverGuard) {
         this.cutOverGuard = cutOverGuard;
@@ -80,7 +83,13 @@ final class MigrationDriver {
 
     /** Returns the conflicts that held on the primary's data at the last check. */
     List<Conflict> getConflicts() {
-        return conflicts;
+        PacedValidation current = validation;
+        return conflicts.isEmpty() && current != null ? current.listOrphans() : conflicts;
+    }
+
+    /** Returns the progress of validating the new foreign keys, until that allows the cut-over. */
+    Optional<String> describeValidation() {
+        return Optional.ofNullable(validation).flatMap(PacedValidation::findWaitReason);
     }
 
     @Nullable
@@ -94,7 +103,8 @@ final class MigrationDriver {
     }
 
     boolean isBuildDeferred() {
-        return controller.isPrimaryBuildDeferred();
+        // The validation reads the primary's own shadow table.
+        return validation == null && controller.isPrimaryBuildDeferred();
     }
 
     void handleStepDown() {
@@ -117,6 +127,10 @@ final class MigrationDriver {
     /** {@code migration} must be first in its table's queue. */
     void advanceMigration(Migration migration) {
         collectEndedStep();
+        if (validation == null) {
+            validation = PacedValidation.createIfNeeded(services, migration, this::commitEntry);
+        }
+        Optional.ofNullable(validation).ifPresent(each -> each.advanceValidation(migration.controls()));
         List<VoterState> voters = migration.stage() instanceof Stage.Running running
                 ? services.reports().listVoterStates(running.buildId())
                 : List.of();
@@ -171,6 +185,13 @@ final class MigrationDriver {
                         && services.isRewriteDelayed().test(plan.source().id())
                 ? "a consistency check, backup or repair is comparing the table again after its previous rewrite"
                 : cutOverGuard.findWaitReason(leftOutNodes, services.reports().getServedIndexes());
+        reason = describeValidation()
+                .or(() -> services.planner()
+                        .findDependentMigration(plan)
+                        .map(other ->
+                                "the cut-over changes a foreign key of table %s, and so waits for its migration %s"
+                                        .formatted(other.spec().table(), other.getId())))
+                .orElse(reason);
         if (reason != null) {
             waitReason = reason;
             controller.onStepEnded(false, System.nanoTime());
@@ -320,10 +341,14 @@ final class MigrationDriver {
                         migration.getId(), running.buildId(), Instant.now(), leftOutNodes, countCopiedRows(running))
                 .encode();
         EntryCommitter committer = services.committer();
-        return committer.runCutOver(running.plan(), drained -> {
+        RelatedTables related = services.planner().findRelatedTables(migration.spec(), running.plan());
+        return committer.runCutOver(running.plan(), related, drained -> {
             long startNanos = System.nanoTime();
             return holdLimit
-                    .limitWait(drained.thenCompose(_ -> services.builds().confirmReady(running)))
+                    .limitWait(drained.thenCompose(_ -> services.builds().confirmReady(running))
+                            .thenCompose(ready -> ready
+                                    ? confirmForeignKeys(migration, running, related)
+                                    : CompletableFuture.completedFuture(false)))
                     .thenCompose(ready -> {
                         checkAttempt(ready, migration);
                         return committer.commitPayload(epoch, payload);
@@ -336,8 +361,22 @@ final class MigrationDriver {
         });
     }
 
+    /** Runs under the holds, which keep the {@code held} tables from being created, replaced or written. */
+    private CompletableFuture<Boolean> confirmForeignKeys(
+            Migration migration, Stage.Running running, RelatedTables held) {
+        boolean holdsAll = services.planner()
+                .findRelatedTables(migration.spec(), running.plan())
+                .equals(held);
+        PacedValidation current = validation;
+        return holdsAll && current != null ? current.confirmValid() : CompletableFuture.completedFuture(holdsAll);
+    }
+
     /** The estimate of a ready build is the number of rows that it has scanned. */
     private long countCopiedRows(Stage.Running running) {
+        PacedValidation current = validation;
+        if (current != null) {
+            return current.countRows();
+        }
         return services.builds().listReports().stream()
                 .filter(report -> report.buildId() == running.buildId())
                 .mapToLong(report -> report.progress().estimatedRowCount())

@@ -142,6 +142,13 @@ final class MigrationPlanner {
                 || !findRelatedTables(spec, plan).equals(RelatedTables.NONE);
     }
 
+    /** Returns an unfinished migration of a child whose definition the cut-over of {@code plan} changes. Apply would refuse that. */
+    Optional<Migration> findDependentMigration(MigrationPlan plan) {
+        return RelatedTables.listDependentIds(store.getCatalog(), plan).stream()
+                .flatMap(tableId -> migrations.get().findQueueHead(tableId).stream())
+                .findFirst();
+    }
+
     RelatedTables findRelatedTables(MigrationSpec spec, MigrationPlan plan) {
         return RelatedTables.findTables(store.getCatalog(), spec, plan);
     }
@@ -190,12 +197,7 @@ final class MigrationPlanner {
                 .resolveChange(plan.source(), plan.target());
         MigrationPlan resolved =
                 new MigrationPlan(plan.layoutVersion(), plan.source(), target, plan.autoIncrement(), plan.rules());
-        if (!spec.listValidatedKeys(resolved).isEmpty()) {
-            throw SqlException.unsupported("ADD FOREIGN KEY with foreign_key_checks=1");
-        }
-        if (!findRelatedTables(spec, resolved).dependentIds().isEmpty()) {
-            throw SqlException.unsupported("renaming or widening a referenced key in ALTER TABLE");
-        }
+
         return recordFormerKey(DataLossRules.addRules(resolved, spec))
                 .withRule(MigrationPlan.Rule.VERSION_3_CONVERSION);
     }

@@ -113,6 +113,7 @@ public final class MigrationService implements AutoCloseable {
                 builds,
                 engine,
                 scheduler::requestStep,
+                local.store(),
                 group.isRewriteDelayed(),
                 () -> local.store().getGroupVersion().isAtLeast(GroupVersion.V4) ? buildOrder : BuildOrder.ALL_NODES));
         RolloutFences fences = new RolloutFences(storedMigrations, committer, group.replica());

@@ -1,5 +1,6 @@
 package io.quorate.node.replica;
 
+import io.quorate.log.CommittedLogReader;
 import io.quorate.replication.GroupSelection;
 import io.quorate.replication.Membership;
 import io.quorate.replication.MembershipChange;
@@ -73,4 +74,7 @@ public interface Replica {
 
     /** Returns whether a snapshot may soon replace the tables and the builds of this node. */
     boolean isSnapshotPending();
+
+    /** Returns a reader of this node's committed entries from {@code firstIndex} on. */
+    CommittedLogReader createCommittedReader(long firstIndex);
 }

@@ -2,6 +2,7 @@ package io.quorate.node.replica;
 
 import io.quorate.cluster.Address;
 import io.quorate.cluster.admin.GroupMember;
+import io.quorate.log.CommittedLogReader;
 import io.quorate.node.peer.PeerTransport;
 import io.quorate.replication.GroupSelection;
 import io.quorate.replication.Member;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +34,7 @@ final class ReplicaHandle implements Replica, FaultInjection {
     private final ApplyFeeder feeder;
     private final PeerTransport transport;
     private final ReplicationDriver.Dependencies dependencies;
+    private final LongFunction<CommittedLogReader> logReaders;
     private volatile long applyDelayNanos;
 
     ReplicaHandle(
@@ -40,13 +43,20 @@ final class ReplicaHandle implements Replica, FaultInjection {
             ReplicaState state,
             ApplyFeeder feeder,
             PeerTransport transport,
+            LongFunction<CommittedLogReader> logReaders,
             ReplicationDriver.Dependencies dependencies) {
         this.protocol = protocol;
         this.executor = executor;
         this.state = state;
         this.feeder = feeder;
         this.transport = transport;
+        this.logReaders = logReaders;
         this.dependencies = dependencies;
+    }
+
+    @Override
+    public CommittedLogReader createCommittedReader(long firstIndex) {
+        return logReaders.apply(firstIndex);
     }
 
     @Override

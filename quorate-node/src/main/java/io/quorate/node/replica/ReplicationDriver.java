@@ -144,7 +144,8 @@ public final class ReplicationDriver implements AutoCloseable {
                 new CommitClock(InstantSource.system(), store::getGroupVersion, store::getCommitTimeMicros);
         commits = new CommitPipeline(protocol, executor, state, feeder, replies, System::nanoTime, commitClock);
         commits.setLogBacklogCheck(log::isBacklogFull);
-        handle = new ReplicaHandle(protocol, executor, state, feeder, transport, dependencies);
+        handle = new ReplicaHandle(
+                protocol, executor, state, feeder, transport, log::createCommittedReader, dependencies);
         tableRepair = new TableRepair(dependencies.store(), dependencies.snapshots(), handle);
         retention = new LogRetention(
                 log,

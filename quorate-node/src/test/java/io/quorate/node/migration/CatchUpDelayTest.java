@@ -85,6 +85,7 @@ class CatchUpDelayTest {
                             builds,
                             null,
                             endedSteps::release,
+                            null,
                             _ -> false,
                             () -> BuildOrder.ALL_NODES),
                     1,

@@ -112,6 +112,7 @@ class MigrationStartTest {
                             builds,
                             null,
                             () -> {},
+                            null,
                             _ -> false,
                             () -> BuildOrder.ALL_NODES),
                     1,

@@ -80,10 +80,9 @@ final class ForeignKeyListEditor {
                             .formatted(requireNonNullElse(clause.name(), "foreign key without name")));
         }
         reference.columns().forEach(ColumnParser::checkName);
-        String database = DdlTokens.checkName(
-                requireNonNullElse(reference.database(), source.database()),
-                "database",
-                ErrorCode.INVALID_DATABASE_NAME);
+        String database = reference.database() == null
+                ? source.database()
+                : DdlTokens.checkName(reference.database(), "database", ErrorCode.INVALID_DATABASE_NAME);
         String table = DdlTokens.checkName(reference.table(), "table", ErrorCode.INVALID_TABLE_NAME);
         // The implicit index has already resolved the column names.
         List<Integer> columnIds = clause.columns().stream()

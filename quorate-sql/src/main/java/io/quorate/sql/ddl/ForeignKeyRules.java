@@ -131,7 +131,7 @@ public record ForeignKeyRules(Catalog catalog, GroupVersion groupVersion, Foreig
             }
         }
         IndexDefinition parentIndex = link.parent().indexes().get(link.parentIndex());
-        if (ForeignKeyLink.findParentIndex(parent, parentIndex.columnIds()) < 0) {
+        if (ForeignKeyLink.findParentIndex(parent, parentIndex.columnIds(), -1) < 0) {
             throw createNeededIndexError(parentIndex);
         }
         ForeignKeyLink changed = ForeignKeyLink.resolveKey(child, key, parent);
