@@ -59,6 +59,8 @@ class MysqldumpIT {
                     "INSERT INTO history VALUES (2, 'b'), (1, NULL), (2, 'b'), (1, NULL)",
                     "CREATE TABLE codes (code INT NOT NULL, UNIQUE KEY by_code (code))",
                     "INSERT INTO codes VALUES (2), (1)",
+                    "CREATE TABLE aliases (id INT PRIMARY KEY, code INT, next INT, FOREIGN KEY (code) REFERENCES codes (code) ON DELETE CASCADE, FOREIGN KEY (next) REFERENCES aliases (id))",
+                    "INSERT INTO aliases VALUES (2, 1, NULL), (1, 2, 2)",
                     "CREATE TABLE no_rows (id INT PRIMARY KEY)");
         }
     }

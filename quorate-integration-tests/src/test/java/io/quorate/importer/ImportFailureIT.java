@@ -99,7 +99,9 @@ class ImportFailureIT {
     void listsEveryObstacleBeforeChangingAnything() throws Exception {
         executeOn(
                 SOURCE,
-                "CREATE TABLE app.child (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES app.items (id))",
+                "SET foreign_key_checks = 0",
+                "CREATE TABLE app.child (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES elsewhere.items (id))",
+                "SET foreign_key_checks = 1",
                 "CREATE TABLE app.places (id INT PRIMARY KEY, location POINT)",
                 "CREATE TABLE app.old (id INT PRIMARY KEY) ENGINE=MyISAM",
                 "CREATE TABLE app.moods (mood ENUM('😀') PRIMARY KEY)",

@@ -4,16 +4,20 @@ import static java.util.Objects.requireNonNull;
 
 import com.github.shyiko.mysql.binlog.GtidSet;
 import io.quorate.base.Futures;
+import io.quorate.importer.source.Cascade;
+import io.quorate.importer.source.CascadeGraph;
 import io.quorate.importer.source.SourceTable;
 import io.quorate.importer.source.SourceTransaction;
 import io.quorate.schema.value.Binary;
 import io.quorate.store.Store;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
+import org.jspecify.annotations.Nullable;
 
 /** Applies the source's transactions in binary log order. Each commits with the position that includes it. */
 final class ChangeApplier {
@@ -24,6 +28,8 @@ final class ChangeApplier {
     private final Store store;
     private final TargetWriter writer;
     private final KeylessTables keylessTables;
+    private final List<SourceTable> tables;
+    private final CascadeGraph cascades;
     private final LagMonitor lag;
     private final TransactionQueue queue;
     private final Map<String, GtidSet> snapshots = new HashMap<>();
@@ -35,6 +41,8 @@ final class ChangeApplier {
         this.writer = context.writer();
         this.keylessTables = new KeylessTables(context);
         this.lag = lag;
+        tables = context.tables();
+        cascades = context.cascades();
         writer.getProgress().snapshots().forEach((table, gtids) -> snapshots.put(table, new GtidSet(gtids)));
         queue = TransactionQueue.startReading(
                 context, writer.getProgress().position().gtids());
@@ -67,11 +75,7 @@ final class ChangeApplier {
     private void applyTransaction(SourceTransaction transaction) {
         writer.runAtomically(() -> {
             for (SourceTransaction.Change change : writer.getPosition().addTransaction(transaction)) {
-                if (!change.table().isKeyless()) {
-                    applyChange(change);
-                } else if (!isInSnapshot(transaction, change.table())) {
-                    keylessTables.applyChange(change);
-                }
+                applyWithCascades(transaction, change);
             }
             if (transaction.isLastPart() && transaction.precedingChangeCount() > 0) {
                 // Reads wait for this entry, so it must not have the first part of the next transaction.
@@ -81,8 +85,55 @@ final class ChangeApplier {
         lag.recordCommit(transaction.commitTimeMicros());
     }
 
-    private boolean isInSnapshot(SourceTransaction transaction, SourceTable table) {
-        return new GtidSet(transaction.gtid().toString()).isContainedWithin(snapshots.get(table.getName()));
+    private void applyWithCascades(SourceTransaction transaction, SourceTransaction.Change change) {
+        if (!isLeftToCopy(transaction, change.table())) {
+            if (change.table().isKeyless()) {
+                keylessTables.applyChange(change);
+            } else {
+                applyChange(change);
+            }
+        }
+        for (Cascade cascade : cascades.listCascadesFrom(change.table())) {
+            Binary reference = change.cascades() ? cascade.findAffectedReference(change) : null;
+            if (reference != null && !isLeftToCopy(transaction, cascade.getChild())) {
+                for (Binary key : writer.beginCascade(cascade, reference)) {
+                    applyToChild(transaction, change, cascade, reference, key);
+                }
+            }
+        }
+    }
+
+    /** An earlier cascade can have changed the row. In a table without a key, a change removes the last of the equal rows, so the loop repeats it. */
+    private void applyToChild(
+            SourceTransaction transaction,
+            SourceTransaction.Change change,
+            Cascade cascade,
+            Binary reference,
+            Binary key) {
+        SourceTable child = cascade.getChild();
+        for (byte[] image = writer.readRow(child, key);
+                image != null;
+                image = child.isKeyless() ? writer.readRow(child, key) : null) {
+            @Nullable Object[] values = child.decodeRow(image);
+            if (!reference.equals(cascade.findReference(values))) {
+                return;
+            }
+            SourceTransaction.Change derived = cascade.deriveChange(change, values);
+            if (Arrays.equals(values, derived.after())) {
+                return;
+            }
+            applyWithCascades(transaction, derived);
+            writer.checkCascadeSize(cascade);
+        }
+    }
+
+    /** Returns whether the copy of {@code table} has the effects of {@code transaction}, or has yet to begin because the table has a relay. */
+    private boolean isLeftToCopy(SourceTransaction transaction, SourceTable table) {
+        GtidSet snapshot = snapshots.get(table.getName());
+        if (snapshot != null) {
+            return new GtidSet(transaction.gtid().toString()).isContainedWithin(snapshot);
+        }
+        return cascades.hasRelay(table) && writer.getProgress().copy().tableIndex() < tables.indexOf(table);
     }
 
     /** The row may not have been copied yet, so an update can insert it, and a deletion can find nothing. */

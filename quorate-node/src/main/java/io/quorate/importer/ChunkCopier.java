@@ -10,7 +10,8 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** Copies one chunk. A key that has a row here, or that the binary log changes meanwhile, is left to the binary log. */
+/** Copies one chunk. A key that has a row here, or that the binary log changes meanwhile, is left to the binary log.
+ * A row that a cascade may have changed since the snapshot is read again. */
 final class ChunkCopier {
     /** Limits the number of very short rows in an entry. */
     private static final int ROW_OVERHEAD_BYTES = 48;
@@ -18,6 +19,8 @@ final class ChunkCopier {
     private final TargetWriter writer;
     private final SourceTable table;
     private final Set<Binary> excludedKeys = ConcurrentHashMap.newKeySet();
+    private final Set<TargetWriter.Reference> cascadedReferences = ConcurrentHashMap.newKeySet();
+    private boolean hasOutdatedRow;
     private Map<Binary, byte @Nullable []> rows = new LinkedHashMap<>();
     private int rowBytes;
 
@@ -28,18 +31,43 @@ final class ChunkCopier {
 
     /** Returns the number of rows that the source has in {@code chunk}. */
     static long copyChunk(RunContext context, SourceConnection connection, Chunk chunk) {
-        ChunkCopier copier = new ChunkCopier(context.writer(), chunk.getTable());
-        try (var _ = context.writer().addListener(chunk.getTable(), (key, _, _) -> {
-            if (chunk.containsKey(key)) {
-                copier.excludedKeys.add(key);
+        while (true) {
+            ChunkCopier copier = new ChunkCopier(context.writer(), chunk.getTable());
+            long rowCount = copier.copyRows(context, connection, chunk);
+            if (!copier.hasOutdatedRow) {
+                return rowCount;
             }
-        })) {
+            connection.endSnapshot();
+        }
+    }
+
+    private long copyRows(RunContext context, SourceConnection connection, Chunk chunk) {
+        try (var _ = writer.addListener(table, (key, _, _) -> {
+                    if (chunk.containsKey(key)) {
+                        excludedKeys.add(key);
+                    }
+                });
+                var _ = writer.addCascadeListener(reference -> {
+                    if (reference.cascade().getChild().equals(table)) {
+                        cascadedReferences.add(reference);
+                    }
+                })) {
             context.beginBoundedSnapshot(connection);
-            copier.excludeStoredKeys(chunk);
-            long rowCount = chunk.readSourceRows(connection, copier::addRow);
-            copier.insertRows();
+            excludeStoredKeys(chunk);
+            long rowCount = chunk.readSourceRows(connection, this::addRow);
+            insertRows();
             return rowCount;
         }
+    }
+
+    private boolean isExcluded(Binary key, byte @Nullable [] image) {
+        if (excludedKeys.contains(key)) {
+            return true;
+        }
+        boolean mayBeOutdated = !cascadedReferences.isEmpty()
+                && writer.listReferences(table, image).stream().anyMatch(cascadedReferences::contains);
+        hasOutdatedRow |= mayBeOutdated;
+        return mayBeOutdated;
     }
 
     private void excludeStoredKeys(Chunk chunk) {
@@ -61,7 +89,7 @@ final class ChunkCopier {
 
     private void insertRows() {
         if (!rows.isEmpty()) {
-            writer.insertRows(table, rows, excludedKeys);
+            writer.insertRows(table, rows, this::isExcluded);
             rows = new LinkedHashMap<>();
             rowBytes = 0;
         }

@@ -1,13 +1,17 @@
 package io.quorate.importer;
 
+import com.github.shyiko.mysql.binlog.GtidSet;
 import io.quorate.cluster.admin.importer.ImportApi;
 import io.quorate.cluster.admin.importer.ImportStatus.State;
 import io.quorate.cluster.admin.importer.SourceOptions;
+import io.quorate.importer.source.CascadeGraph;
 import io.quorate.importer.source.SourceConnection;
 import io.quorate.importer.source.SourceConnector;
 import io.quorate.importer.source.SourceInspector;
+import io.quorate.importer.source.SourceTable;
 import io.quorate.store.Store;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.function.LongSupplier;
@@ -42,13 +46,16 @@ final class ImportRun {
     ImportRun(ImportHost host, long epoch, StoredImport stored, SourceOptions source, LongSupplier maxRowsPerSecond) {
         this.store = host.store();
         this.epoch = epoch;
-        writer = new TargetWriter(host, epoch, stored, scope);
+        List<SourceTable> tables = stored.schema().parseTables();
+        CascadeGraph cascades = new CascadeGraph(tables);
+        writer = new TargetWriter(host, epoch, stored, cascades, scope);
         SourceConnector connector = new SourceConnector(source);
         context = new RunContext(
                 source,
                 connector,
                 stored.schema(),
-                stored.schema().parseTables(),
+                tables,
+                cascades,
                 scope,
                 writer,
                 new SourceWorkers(scope, connector),
@@ -68,7 +75,7 @@ final class ImportRun {
         recordHistory();
         isConnected = true;
         scope.startLoop("commit", COMMIT_INTERVAL, () -> writer.runAtomically(writer::submitEntry));
-        new KeylessTables(context).copyTables();
+        new SnapshotCopier(context).copyTables();
         SourceConnection lagConnection = openConnection();
         UnloggedGtidMonitor unloggedGtids = new UnloggedGtidMonitor(lagConnection, writer.getPosition());
         ChangeApplier applier = new ChangeApplier(context, store, lag);
@@ -80,6 +87,9 @@ final class ImportRun {
         });
 
         if (enterState(State.COPYING)) {
+            // A cascade passes through a table that was copied from a snapshot only after the transactions of that
+            // snapshot.
+            writer.getProgress().snapshots().values().forEach(gtids -> context.waitForPosition(new GtidSet(gtids)));
             new TableScanner(context, connection, () -> {}, this::copyChunk).scanTables();
             context.waitForPosition(context.readVisibleGtids(connection));
             writer.updateProgress(progress -> progress.withState(State.INDEXING));
@@ -133,7 +143,9 @@ final class ImportRun {
     }
 
     private long copyChunk(SourceConnection connection, Chunk chunk) {
-        return chunk.getTable().isKeyless() ? 0 : ChunkCopier.copyChunk(context, connection, chunk);
+        return writer.getProgress().snapshots().containsKey(chunk.getTable().getName())
+                ? 0
+                : ChunkCopier.copyChunk(context, connection, chunk);
     }
 
     /** See {@link ImportCompleter#requestCompletion}. */

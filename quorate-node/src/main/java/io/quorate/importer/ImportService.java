@@ -129,7 +129,15 @@ public final class ImportService implements AutoCloseable {
                 .mapToInt(table -> table.indexes().size())
                 .sum();
         SourceSchema schema = inspector.readSchema(request, imported, Catalog.MAX_KEYSPACE_COUNT - indexCount);
-        host.store().createSpareKeyspaces(schema.tables().size());
+        if (schema.parseTables().stream()
+                .anyMatch(table -> !table.getDefinition().foreignKeys().isEmpty())) {
+            host.store().getGroupVersion().requireAtLeast(GroupVersion.V4, "Importing foreign keys");
+        }
+        host.store()
+                .createSpareKeyspaces(planTables(schema).stream()
+                        .mapToInt(
+                                change -> change.countNewKeyspaces(host.store().getCatalog()))
+                        .sum());
         return schema;
     }
 
@@ -144,13 +152,19 @@ public final class ImportService implements AutoCloseable {
         return new CatalogEntry(changes, List.of(), null);
     }
 
-    /** The tables start without secondary indexes. */
+    /** The tables start without foreign keys, and without secondary indexes unless a cascade looks up their rows. */
     private List<CatalogChange> planTables(SourceSchema schema) {
         List<CatalogChange> changes = new ArrayList<>();
         for (SourceTable table : schema.parseTables()) {
             TableDefinition definition = ExpressionVersions.assignVersion(
                     table.getDefinition(), null, host.store().getGroupVersion().getExpressionVersion());
-            changes.add(new CatalogChange.CreateTable(definition.withIndexes(List.of(definition.primaryKey())), 0));
+            boolean needsIndex = definition.foreignKeys().stream()
+                    .anyMatch(key -> key.changesChildRows() && key.findChildIndex(definition) > 0);
+            changes.add(new CatalogChange.CreateTable(
+                    definition
+                            .withForeignKeys(List.of())
+                            .withIndexes(needsIndex ? definition.indexes() : List.of(definition.primaryKey())),
+                    0));
         }
         return changes;
     }

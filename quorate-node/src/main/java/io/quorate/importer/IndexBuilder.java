@@ -15,9 +15,10 @@ import java.util.HexFormat;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Adds the secondary indexes of the copied tables with one migration each, which also checks their uniqueness. */
+/** Adds the secondary indexes of the copied tables with one migration each, which also checks their uniqueness, and then their foreign keys. */
 final class IndexBuilder {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
@@ -69,16 +70,29 @@ final class IndexBuilder {
         for (SourceTable table : context.tables()) {
             TableDefinition definition = table.getDefinition();
             if (lacksIndexes(table, host.store().getCatalog())) {
-                String id = ImportHost.MIGRATION_ID_PREFIX
-                        + HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
-                String statement = definition.secondaryIndexes().stream()
-                        .map(index -> "ADD " + DefinitionFormatter.formatIndex(definition, index))
-                        .collect(joining(", ", "ALTER TABLE " + quoteIdentifier(table.getName()) + " ", ""));
-                context.scope().checkRunning();
-                host.migrations().submitMigration(epoch, id, database, statement);
-                finishMigration(id);
+                addDefinitions(
+                        table,
+                        definition.secondaryIndexes().stream()
+                                .map(index -> DefinitionFormatter.formatIndex(definition, index)));
             }
         }
+        for (SourceTable table : context.tables()) {
+            TableDefinition definition = table.getDefinition();
+            if (table.getTarget(host.store().getCatalog()).foreignKeys().size()
+                    < definition.foreignKeys().size()) {
+                addDefinitions(table, definition.foreignKeys().stream().map(key -> key.toSql(definition)));
+            }
+        }
+    }
+
+    private void addDefinitions(SourceTable table, Stream<String> definitions) {
+        String id = ImportHost.MIGRATION_ID_PREFIX
+                + HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
+        String statement =
+                definitions.collect(joining(", ADD ", "ALTER TABLE " + quoteIdentifier(table.getName()) + " ADD ", ""));
+        context.scope().checkRunning();
+        host.migrations().submitMigration(epoch, id, context.schema().database(), statement);
+        finishMigration(id);
     }
 
     private void finishMigration(String id) {

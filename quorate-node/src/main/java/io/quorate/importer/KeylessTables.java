@@ -4,10 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.quorate.base.ByteReader;
 import io.quorate.base.ByteWriter;
-import io.quorate.base.Deadline;
 import io.quorate.importer.source.ImportException;
 import io.quorate.importer.source.SourceConnection;
-import io.quorate.importer.source.SourceConnection.LockMode;
 import io.quorate.importer.source.SourceTable;
 import io.quorate.importer.source.SourceTransaction;
 import io.quorate.schema.RowIdColumn;
@@ -15,88 +13,26 @@ import io.quorate.schema.value.Binary;
 import io.quorate.store.Cursor;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
-import java.time.Duration;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Imports tables without a key. Their changes cannot be applied twice, so each is copied from one snapshot with a known
- * GTID set. A row's hidden id is a hash of its values and its ordinal among equal rows, so a change finds it without a scan.
+ * Imports tables without a key. Their changes cannot be applied twice, so {@link SnapshotCopier} copies them.
+ * A row's hidden id is a hash of its values and its ordinal among equal rows, so a change finds it without a scan.
  */
 final class KeylessTables {
     private static final int HASH_BYTES = 16;
-    private static final Duration LOCK_TIMEOUT = Duration.ofMinutes(10);
-    private static final Duration WRITE_LOCK_INTERVAL = Duration.ofSeconds(30);
 
     private final RunContext context;
     private final TargetWriter writer;
-    /** Two waiting write locks could deadlock the application's transactions that use both tables. */
-    private final Semaphore writeLockPermit = new Semaphore(1);
 
     KeylessTables(RunContext context) {
         this.context = context;
         this.writer = context.writer();
-    }
-
-    /** Copies those that have no snapshot yet. The binary log must not be followed meanwhile. */
-    void copyTables() {
-        Set<String> copiedNames = writer.getProgress().snapshots().keySet();
-        context.workers()
-                .runTasks(
-                        context.tables().stream()
-                                .filter(table -> table.isKeyless() && !copiedNames.contains(table.getName())),
-                        this::copyTable);
-    }
-
-    private long copyTable(SourceConnection connection, SourceTable table) {
-        writer.truncateTable(table);
-        connection.requireTransactions(writer.getPosition().formatStartedGtids());
-        String gtids;
-        try (SourceConnection lockHolder = context.connector().openConnection(ImportRun.RESPONSE_TIMEOUT)) {
-            lockTable(lockHolder, table);
-            connection.beginSnapshot();
-            // A writer keeps its table lock until its GTID is executed. One that owns a GTID may be waiting for this
-            // lock.
-            gtids = connection.readExecutedGtids().toString();
-            lockHolder.unlockTables();
-        }
-        long rowCount = readRows(connection, table, values -> writer.runAtomically(() -> insertRow(table, values)));
-        writer.updateProgress(progress -> progress.withSnapshot(table.getName(), gtids)
-                .withScan(progress.copy().addRows(rowCount)));
-        return rowCount;
-    }
-
-    /** A write lock stalls the application while it waits, so it is tried rarely, and only after a read lock has starved. */
-    private void lockTable(SourceConnection lockHolder, SourceTable table) {
-        lockHolder.limitIdleTime();
-        String reason = "open transactions on the source prevent a snapshot of table " + table + ", which has no key";
-        Deadline timeout = Deadline.after(LOCK_TIMEOUT);
-        Deadline nextWriteLock = Deadline.after(Duration.ZERO);
-        try (var _ = context.scope().beginWait(() -> reason)) {
-            while (!lockHolder.tryLockTables(List.of(table), LockMode.READ)) {
-                context.scope().checkRunning();
-                if (timeout.isExpired()) {
-                    throw new ImportException(
-                            reason + "; end or pause them: timeout=" + LOCK_TIMEOUT.toSeconds() + "s");
-                }
-                if (nextWriteLock.isExpired() && writeLockPermit.tryAcquire()) {
-                    try {
-                        if (lockHolder.tryLockTables(List.of(table), LockMode.WRITE)) {
-                            return;
-                        }
-                    } finally {
-                        writeLockPermit.release();
-                    }
-                    nextWriteLock = Deadline.after(WRITE_LOCK_INTERVAL);
-                }
-            }
-        }
     }
 
     /** Call it in {@link TargetWriter#runAtomically}. */
@@ -109,7 +45,7 @@ final class KeylessTables {
         }
     }
 
-    private void insertRow(SourceTable table, @Nullable Object[] values) {
+    void insertRow(SourceTable table, @Nullable Object[] values) {
         EqualRows equalRows = new EqualRows(table, values);
         Binary key = equalRows.selectRow(equalRows.countRows());
         writer.writeRow(table, key, table.encodeRow(values));
@@ -205,7 +141,7 @@ final class KeylessTables {
         return rowCount;
     }
 
-    private long readRows(SourceConnection connection, SourceTable table, Consumer<@Nullable Object[]> consumer) {
+    long readRows(SourceConnection connection, SourceTable table, Consumer<@Nullable Object[]> consumer) {
 
         return connection.readRows(table, "", values -> {
             context.pacer().acquireRows(1);

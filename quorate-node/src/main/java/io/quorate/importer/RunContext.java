@@ -3,6 +3,7 @@ package io.quorate.importer;
 import com.github.shyiko.mysql.binlog.GtidSet;
 import io.quorate.base.Deadline;
 import io.quorate.cluster.admin.importer.SourceOptions;
+import io.quorate.importer.source.CascadeGraph;
 import io.quorate.importer.source.SourceConnection;
 import io.quorate.importer.source.SourceConnection.OwnedGtid;
 import io.quorate.importer.source.SourceConnector;
@@ -21,6 +22,7 @@ record RunContext(
         SourceConnector connector,
         SourceSchema schema,
         List<SourceTable> tables,
+        CascadeGraph cascades,
         RunScope scope,
         TargetWriter writer,
         SourceWorkers workers,

@@ -45,6 +45,10 @@ final class TableScanner {
 
     private void scanTable(int tableIndex, byte @Nullable [] lastKeyValues) {
         SourceTable table = context.tables().get(tableIndex);
+        if (context.cascades().hasRelay(table)) {
+            // The table takes changes from the moment at which the progress shows all earlier tables as complete.
+            finishTasks(0);
+        }
         KeyConditions conditions = new KeyConditions(table);
         @Nullable Object @Nullable [] start = lastKeyValues == null ? null : table.decodeRow(lastKeyValues);
         @Nullable

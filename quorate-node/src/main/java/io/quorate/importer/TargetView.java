@@ -1,5 +1,6 @@
 package io.quorate.importer;
 
+import io.quorate.importer.source.Cascade;
 import io.quorate.importer.source.ImportException;
 import io.quorate.importer.source.SourceTable;
 import io.quorate.schema.IndexDefinition;
@@ -12,6 +13,7 @@ import io.quorate.store.Store;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The applied rows of one imported table at one log index. */
@@ -35,6 +37,19 @@ final class TargetView implements AutoCloseable {
 
     Cursor openCursor(Chunk chunk) {
         return view.openUncachedCursor(getKeyspaceId(), chunk.getStartKey(), chunk.getEndKey());
+    }
+
+    /** Passes the primary key of each row that has {@code prefix} in the child's index of {@code cascade} to {@code visitor}. */
+    void visitReferencingKeys(Cascade cascade, Binary prefix, Consumer<Binary> visitor) {
+        IndexDefinition index = cascade.getChildIndex().isPrimary()
+                ? definition.primaryKey()
+                : definition.findIndex(cascade.getChildIndex().name()).orElseThrow();
+        try (Cursor entries =
+                view.openCursor(index.keyspaceId(), prefix.bytes(), KeyCodec.getPrefixEnd(prefix.bytes()), false)) {
+            while (entries.next()) {
+                visitor.accept(cascade.extractPrimaryKey(entries.getKey()));
+            }
+        }
     }
 
     /** Stops the import if two rows share a unique key of {@code values}. Writes from the binary log do not check that. */

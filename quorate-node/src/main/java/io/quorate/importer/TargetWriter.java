@@ -2,6 +2,9 @@ package io.quorate.importer;
 
 import io.quorate.base.Futures;
 import io.quorate.commit.CommitService;
+import io.quorate.importer.source.Cascade;
+import io.quorate.importer.source.CascadeGraph;
+import io.quorate.importer.source.ImportException;
 import io.quorate.importer.source.SourceTable;
 import io.quorate.schema.value.Binary;
 import io.quorate.store.Store;
@@ -10,16 +13,20 @@ import io.quorate.store.catalog.CatalogChange;
 import io.quorate.store.payload.CatalogEntry;
 import io.quorate.store.payload.WriteEntryBuilder;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BiPredicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,10 +41,24 @@ final class TargetWriter {
     /** Bounds the number of entries that {@link #readRow} searches. */
     private static final int MIN_CHARGED_BYTES = 128 << 10;
 
+    /** A cascade is part of one change of the source, and so of one entry. */
+    private static final long MAX_CASCADE_BYTES = Math.min(48 << 20, 4 * SourceTable.MAX_ROW_BYTES);
+
+    /** A low estimate of the memory of one cascaded change. */
+    private static final int MIN_CHANGE_BYTES = 64;
+
     /** Receives each change of a table, under the writer's lock. */
     interface ChangeListener {
         void recordChange(Binary key, byte @Nullable [] before, byte @Nullable [] after);
     }
+
+    /** Receives the prefix of the child rows that each cascade affects, under the writer's lock. */
+    interface CascadeListener {
+        void recordCascade(Reference reference);
+    }
+
+    /** A prefix of the child's index of a cascade. */
+    record Reference(Cascade cascade, Binary prefix) {}
 
     interface Subscription extends AutoCloseable {
         @Override
@@ -50,6 +71,9 @@ final class TargetWriter {
     private static final class Entry {
         final WriteEntryBuilder builder = new WriteEntryBuilder();
         final Map<SourceTable, Map<Binary, byte @Nullable []>> rows = new HashMap<>();
+
+        /** The keys of the rows that have had each reference in this entry. */
+        final Map<Reference, List<Binary>> keysByReference = new HashMap<>();
 
         @Nullable
         SourceTable lastTable;
@@ -69,6 +93,8 @@ final class TargetWriter {
     private final long epoch;
     private final RunScope scope;
     private final BinlogPosition position;
+    private final CascadeGraph cascades;
+    private final List<CascadeListener> cascadeListeners = new CopyOnWriteArrayList<>();
     private final List<Subscriber> subscribers = new CopyOnWriteArrayList<>();
 
     // Invariant: the store, then the submissions in order, then openEntry hold the rows that progress and position
@@ -78,7 +104,8 @@ final class TargetWriter {
     private ImportProgress progress;
     private StoredImport.Revision revision;
 
-    TargetWriter(ImportHost host, long epoch, StoredImport stored, RunScope scope) {
+    TargetWriter(ImportHost host, long epoch, StoredImport stored, CascadeGraph cascades, RunScope scope) {
+        this.cascades = cascades;
         this.id = stored.id();
         this.store = host.store();
         this.commits = host.commits();
@@ -107,6 +134,63 @@ final class TargetWriter {
         Subscriber subscriber = new Subscriber(table, listener);
         subscribers.add(subscriber);
         return () -> subscribers.remove(subscriber);
+    }
+
+    synchronized Subscription addCascadeListener(CascadeListener listener) {
+        cascadeListeners.add(listener);
+        return () -> cascadeListeners.remove(listener);
+    }
+
+    /** Returns the keys of at least the child rows that have {@code prefix}, with every change so far. Call it in {@link #runAtomically}. */
+    Set<Binary> beginCascade(Cascade cascade, Binary prefix) {
+        Reference reference = new Reference(cascade, prefix);
+        cascadeListeners.forEach(listener -> listener.recordCascade(reference));
+        Set<Binary> keys = new LinkedHashSet<>();
+        try (TargetView view = new TargetView(store, cascade.getChild())) {
+            view.visitReferencingKeys(cascade, prefix, key -> {
+                keys.add(key);
+                checkCascadeSize(cascade, keys.size() * (long) MIN_CHANGE_BYTES);
+            });
+        }
+        submissions.forEach(
+                submission -> keys.addAll(submission.entry.keysByReference.getOrDefault(reference, List.of())));
+        keys.addAll(openEntry.keysByReference.getOrDefault(reference, List.of()));
+        return keys;
+    }
+
+    /** Stops the import if {@code cascade} has made the open entry too large. */
+    void checkCascadeSize(Cascade cascade) {
+        checkCascadeSize(cascade, openEntry.builder.getSizeBytes());
+    }
+
+    private static void checkCascadeSize(Cascade cascade, long byteCount) {
+        if (byteCount > MAX_CASCADE_BYTES) {
+            throw new ImportException(
+                    "a cascade from table %s changes too many rows of table %s: limit_bytes=%d; cancel the import and start it again"
+                            .formatted(cascade.getParent(), cascade.getChild(), MAX_CASCADE_BYTES));
+        }
+    }
+
+    /** Returns the references that cascades can reach the row through. */
+    List<Reference> listReferences(SourceTable table, byte @Nullable [] image) {
+        List<Cascade> incoming = cascades.listCascadesTo(table);
+        if (image == null || incoming.isEmpty()) {
+            return List.of();
+        }
+        @Nullable Object[] values = table.decodeRow(image);
+        return incoming.stream()
+                .flatMap(cascade ->
+                        Stream.ofNullable(cascade.findReference(values)).map(prefix -> new Reference(cascade, prefix)))
+                .toList();
+    }
+
+    private void recordReferences(SourceTable table, Binary key, byte @Nullable [] image) {
+        for (Reference reference : listReferences(table, image)) {
+            openEntry
+                    .keysByReference
+                    .computeIfAbsent(reference, _ -> new ArrayList<>(1))
+                    .add(key);
+        }
     }
 
     /** Runs {@code action} while no other thread writes. If it fails, the run ends before any of its rows commit. */
@@ -152,15 +236,18 @@ final class TargetWriter {
                 openEntry.selectTable(table, 0, store.getCatalog());
             }
             openEntry.builder.addRowChange(before, image);
+            recordReferences(table, key, image);
             openEntry.rows.computeIfAbsent(table, _ -> new HashMap<>()).put(key, image);
         }
     }
 
-    /** Inserts the {@code rows} whose keys are not in {@code excludedKeys}, which must hold every key that has a row. */
-    void insertRows(SourceTable table, Map<Binary, byte @Nullable []> rows, Set<Binary> excludedKeys) {
+    /** Inserts the {@code rows} for which {@code isExcluded} is false under the writer's lock. It must be true for every key that has a row. */
+    void insertRows(
+            SourceTable table, Map<Binary, byte @Nullable []> rows, BiPredicate<Binary, byte @Nullable []> isExcluded) {
         waitForCapacity(MAX_UNAPPLIED_BYTES);
         runAtomically(() -> {
-            rows.keySet().removeAll(excludedKeys);
+            rows.entrySet().removeIf(row -> isExcluded.test(row.getKey(), row.getValue()));
+            rows.forEach((key, image) -> recordReferences(table, key, image));
             openEntry.selectTable(table, 0, store.getCatalog());
             rows.values().forEach(image -> openEntry.builder.addRowChange(null, image));
             // The copied rows are many, so the few changed ones move into their map.

@@ -34,6 +34,7 @@ public final class BinlogDecoder {
     private static final int MAX_PART_BYTES = 1 << 20;
     private static final int COLUMN_OVERHEAD_BYTES = 64;
     private static final int TABLE_ID_BYTES = 6;
+    private static final int NO_FOREIGN_KEY_CHECKS_FLAG = 2;
     private static final int MAX_EXCERPT_LENGTH = 200;
     private static final Pattern STATEMENT_WITHOUT_EFFECT = Pattern.compile(
             "(?is)(/\\*(?!!).*?\\*/|(--|#)[^\\n]*+|\\s)*+(SAVEPOINT|GRANT|REVOKE|FLUSH|ANALYZE|OPTIMIZE|REPAIR|SET\\s+(PASSWORD|DEFAULT)|(CREATE|ALTER|DROP|RENAME)\\s+(USER|ROLE))\\b");
@@ -223,7 +224,7 @@ public final class BinlogDecoder {
             throw createError("a session of the source logged a partial update of " + table
                     + ", expected binlog_row_value_options=''");
         }
-        input.skip(Short.BYTES);
+        boolean cascades = (BinlogValues.readUnsigned(input, Short.BYTES) & NO_FOREIGN_KEY_CHECKS_FLAG) == 0;
         if (hasExtraHeader) {
             input.skip((int) BinlogValues.readUnsigned(input, Short.BYTES) - Short.BYTES);
         }
@@ -239,7 +240,8 @@ public final class BinlogDecoder {
             changes.add(new SourceTransaction.Change(
                     table,
                     EventType.isWrite(type) ? null : readRow(input, table),
-                    EventType.isDelete(type) ? null : readRow(input, table)));
+                    EventType.isDelete(type) ? null : readRow(input, table),
+                    cascades));
             partBytes += input.position() - start + (columnCount + 1L) * COLUMN_OVERHEAD_BYTES;
             if (partBytes >= MAX_PART_BYTES) {
                 emitPart(false);

@@ -3,7 +3,6 @@ package io.quorate.importer.source;
 import static io.quorate.schema.SqlQuoting.quoteIdentifier;
 import static io.quorate.schema.SqlQuoting.quoteString;
 
-import io.quorate.base.SqlException;
 import io.quorate.cluster.admin.importer.ImportApi;
 import io.quorate.schema.CharacterSet;
 import io.quorate.schema.Collation;
@@ -85,18 +84,20 @@ public final class SourceInspector {
         if (collation.isEmpty()) {
             problems.add("the default collation %s of the database is not supported".formatted(collationName));
         }
-        Set<String> importedNames = listNames(imported == null ? List.of() : imported.parseTables());
+        List<SourceTable> importedTables = imported == null ? List.of() : imported.parseTables();
+        Set<String> importedNames = listNames(importedTables);
         List<SourceSchema.Table> tables = readTables(name -> !importedNames.contains(name)).stream()
                 .map(table -> new SourceSchema.Table(
                         FloatDefaults.restoreDigits(connection, database, table.statement()),
                         table.rowCount(),
                         table.rowBytes()))
                 .toList();
-        int indexCount = tables.stream()
-                .mapToInt(table -> new SourceTable(database, table.statement())
-                        .getDefinition()
-                        .indexes()
-                        .size())
+        List<SourceTable> parsedTables = tables.stream()
+                .map(table -> new SourceTable(database, table.statement()))
+                .toList();
+        problems.addAll(CascadeGraph.listProblems(parsedTables, importedTables));
+        int indexCount = parsedTables.stream()
+                .mapToInt(table -> table.getDefinition().indexes().size())
                 .sum();
         if (indexCount > maxIndexCount) {
             problems.add(
@@ -110,7 +111,11 @@ public final class SourceInspector {
             }
         });
         throwProblems();
-        return new SourceSchema(database, collation.orElseThrow(), gtids, tables, warnings, request.jsonAsText());
+        List<SourceSchema.Table> sortedTables = new CascadeGraph(parsedTables)
+                .sortTables().stream()
+                        .map(table -> tables.get(parsedTables.indexOf(table)))
+                        .toList();
+        return new SourceSchema(database, collation.orElseThrow(), gtids, sortedTables, warnings, request.jsonAsText());
     }
 
     /** Throws {@link ImportException} with every setting and missing privilege that prevents a started import. */
@@ -299,9 +304,6 @@ public final class SourceInspector {
             return errors;
         }
         SourceTable table = new SourceTable(database, statement);
-        if (!table.getDefinition().foreignKeys().isEmpty()) {
-            errors.add(SqlException.unsupported("foreign keys in an import").getMessage());
-        }
 
         for (Column column : table.getColumns()) {
             if (column.type().collation().getCharacterSet() == CharacterSet.UTF8MB4

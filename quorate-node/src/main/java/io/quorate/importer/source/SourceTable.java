@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** A table of the source with the definition that it gets here. Values are indexed by column position. Thread-safe. */
 public final class SourceTable {
     /** A row is in memory several times on its way to the log. */
-    static final long MAX_ROW_BYTES =
+    public static final long MAX_ROW_BYTES =
             Math.min(SqlLimits.MAX_ROW_BYTES, Runtime.getRuntime().maxMemory() / 64);
 
     /** Ends the message of a limit that derives from {@link #MAX_ROW_BYTES}. */

@@ -18,9 +18,14 @@ public record SourceTransaction(
         List<Change> changes,
         boolean isLastPart,
         long memoryBytes) {
-    /** An insertion has no {@code before}, and a deletion no {@code after}. */
+    /** An insertion has no {@code before}, and a deletion no {@code after}. It {@code cascades} unless its session had {@code foreign_key_checks=0}. */
     public record Change(
             SourceTable table,
             @Nullable Object @Nullable [] before,
-            @Nullable Object @Nullable [] after) {}
+            @Nullable Object @Nullable [] after,
+            boolean cascades) {
+        public Change(SourceTable table, @Nullable Object @Nullable [] before, @Nullable Object @Nullable [] after) {
+            this(table, before, after, true);
+        }
+    }
 }

@@ -9,6 +9,7 @@ import io.quorate.migration.Controls;
 import io.quorate.migration.Migration;
 import io.quorate.migration.MigrationSpec;
 import io.quorate.migration.Migrations;
+import io.quorate.schema.ForeignKeyMode;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
@@ -23,7 +24,9 @@ record ImportMigrations(
 
     @Override
     public void submitMigration(long epoch, String id, String database, String statement) {
-        MigrationSpec spec = planner.createSpec(id, database, statement, false);
+        // The source's rows are imported as they are, orphans included.
+        MigrationSpec spec = planner.selectForeignKeyMode(
+                planner.createSpec(id, database, statement, false), ForeignKeyMode.UNCHECKED);
         Futures.joinFuture(submitter.submitMigration(epoch, spec, new Controls(false, 0, true)));
     }
 
