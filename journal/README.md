@@ -64,6 +64,7 @@ Each file records one design decision: the problem, the options with their figur
 - [Migration control and the cut-over](migration-control.md)
 - [Modules](modules.md)
 - [Overload](overload.md)
+- [Admission control](admission-control.md)
 - [Writing a backlog with several threads](parallel-apply.md)
 - [MySQL, gh-ost and etcd on the same machine](peers.md)
 - [A recovered or restored group waits for a majority](pending-members.md)

@@ -42,6 +42,12 @@ groups:
         annotations:
           summary: Node {{ $labels.node }} is far slower than its peers in {{ $labels.resource }}.
           command: quorate status {{ $labels.group }} --problems
+      - alert: QuorateNodeOverloaded
+        expr: sum by (instance) (rate(quorate_sql_overload_refusals_total[2m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: The node at {{ $labels.instance }} refuses {{ $value | humanize }} statements a second.
+          command: quorate status --problems
       - alert: QuorateFrequentPromotions
         expr: max by (group) (delta(quorate_epoch[15m])) > 5
         labels: {severity: warning}

@@ -1,0 +1,82 @@
+# Admission control
+
+**Decision: once a backlog of over 512 statements has persisted, a node admits new transactions at a rate just below its measured capacity, and refuses the rest.
+Statements above 8 KiB are never refused, and wait in a queue of their own.** The goal, 80% of the capacity within a second at 2 and 5 times the capacity, is met only where a refusal is much
+cheaper than a request. For point writes it is not.
+
+All figures are single runs on a machine with a load average of 20 to 110 on 32 cores, so only large differences mean anything. The clients are a pool of 4,000 connections, fed in an open loop,
+that drops a request after 1 s.
+
+## Problem
+
+With a primary on two cores and a capacity of 37,000 writes/s, throughput held at 2 and 5 times that load, but 346 and 0 writes a second were answered within a second.
+The node answered each in 110 ms. The rest was spent in the clients' pool, which the node cannot see: a connection has one request at a time, so an overload and a closed loop look alike.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A limit on running statements | Not built. When the processors are the limit, requests wait in their sockets, and a cached read is never seen running. |
+| Refuse what has waited too long, as CoDel does | Not built. A client that retries at once would turn all processor time into refusals. |
+| Refuse in the router | Not built. Direct clients need it too, and only the node knows whether a transaction has begun. |
+| **A rate limit with a floor of 82% of the throughput during the backlog** | Chosen. Admissions accrue with time, so refusals get only the time that is left. |
+| Error 1041 | It also means that a statement is too large, which no retry cures. |
+| **Error 1637**, MySQL's "too many active concurrent transactions" | Chosen. Connector/J under HikariCP, through a router, threw a plain `SQLException` and kept its connection. |
+
+The delay of a statement is its time in the node plus the length of its event loop's last iteration. Long statements and those that wait for locks are left out. Little's law gives the number
+of waiting statements from the sum of the delays, so a request costs two clock readings and four striped counters, and no thread is needed. That cost was not measured.
+
+A backlog must last 1.5 s, plus four times the stall that began it, without a falling delay. A run of the main job with such a backlog has already broken its latency limits. Nothing is
+refused for 15 s after a start or a change of the primary, because recovery has taken 11 s.
+
+## The limit of refusing
+
+With capacity 1, load *k* and a refusal that costs *r*, the pool drains only if the node admits at most (1 − *kr*) / (1 − *r*). For 0.8, *r* must be below 0.17 at twice the capacity, and below 0.05 at five times.
+
+**I guessed 10 µs for a refusal, and it took 20 to 30**, against 55 for a cached write and 115 for a cold one. The profile is flat, with a third in the kernel: each refusal reads and writes one of 4,000 sockets.
+
+| Load | Completed, of the capacity | Within 1 s, of the capacity |
+|---|---|---|
+| Model with *r* = 0.03, 2 and 5 times (`LoadShedderTest`) | Over 80% | Over 80% |
+| Cached writes, about 0.8 and 2 times; the run had underestimated the capacity | 21,000 and 28,600/s | 21,000 and 770/s |
+| Cold writes on two cores, 2 times | 85 to 99% | 14 to 28% |
+| The same, 5 times | 88 to 93% | 0 to 2% |
+
+A lower floor would answer about 65% in time in the third row. It would also halve the throughput wherever refusing is futile, and was not tried. Only a bounded queue in the client avoids the cost.
+
+## What failed
+
+- **A fixed delay of 50 ms as the signal while refusing.** Refusals made the loop's iteration shorter than that while the pool was still full, so the limit rose too early. The model showed it. Refusals now count as waiting statements.
+- **Lowering the capacity after any sample without a refusal.** Each garbage collection lowered it further. It now takes a second of such samples.
+- **Trusting the first measurement.** A closed loop of 4,000 connections reached the limit while the code was cold, and stayed at 13,500 writes/s of 27,000. Refusals that end no backlog within 6 s now pause for 2 to 8 s, which measures again.
+
+## Bulk statements
+
+Batch inserts filled the heap with parsed rows and pushed apply beyond 150 ms, after which every reply waits for it. Now 2 MiB of statements are between parsing and apply, and the others wait without a thread.
+A statement returns its share when it blocks, or after 1 s, so the queue takes part in no deadlock.
+
+| Beside 1,000 point updates/s | Updates within 1 s, before | After | Refused batches, before | After |
+|---|---|---|---|---|
+| 200 connections with 250 rows each | 7 | 1,001 | 0 | 0 |
+| 2,000 connections | 113 | 843 | 3,597 | 0 |
+
+The batches ran at 86,000 and 58,000 rows/s before, and 63,000 in both after. The price is that one large row waits behind a flood of batches, and that such a flood is not refused.
+
+## Stalled clients
+
+Each stalled scan kept 256 KiB of statement memory for rows that the pool of unread responses counted too, so 270 of them blocked every statement above 64 KiB. A stream now returns that memory,
+an event loop's result needs none, and the clients that have been stalled longest are disconnected when the responses fill three quarters of their pool. With 400 stalled clients no other statement was blocked.
+
+## Large transactions
+
+An update of 100,000 rows stopped other writes for 1,053 ms.
+
+| Change | Longest gap: one client; six with 40,000 rows each |
+|---|---|
+| Writes behind an entry of 2 MiB or more are acknowledged during its apply, up to 8 MiB of them | 289; 1,056 ms |
+| Also: a statement keeps its rows encoded, and G1 has two mixed collections instead of eight | 202; 384 ms |
+
+The 1,056 ms were evacuation failures and a full collection from 1,022 to 147 MiB: no marking starts during mixed collections. The last two changes were not measured apart. Two clients with 100,000 rows had gaps of 299 and 646 ms.
+
+**The goal of 100 ms is missed.** Collections of 300 ms remain, each time when the heap grows and touches its new pages inside the pause. A full initial heap would take that memory from the row cache. The entry of 40 MB also precedes
+other writes in the log, which only a transaction of several entries would avoid. Reads on the primary still wait for its apply.
