@@ -21,6 +21,7 @@ public final class DiskFaultInjector {
         FAILED_FSYNC,
         STALLED_FSYNC,
         STALLED_READ,
+        SLOW_READ,
         FAILED_READ,
         INTERMITTENT_READ,
         SLOW_REDO_FILE,
@@ -104,7 +105,7 @@ public final class DiskFaultInjector {
         Files.delete(directory.resolve("UNREADABLE_FILE"));
     }
 
-    void endFault(Fault fault) throws IOException {
+    public void endFault(Fault fault) throws IOException {
         Files.delete(directory.resolve(fault.name()));
     }
 }

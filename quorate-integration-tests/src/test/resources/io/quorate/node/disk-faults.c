@@ -134,6 +134,9 @@ ssize_t read(int descriptor, void *bytes, size_t count) {
 }
 
 static void wait_while_reads_stall(int descriptor) {
+    if (is_fault_active("SLOW_READ", descriptor)) {
+        usleep(200000);
+    }
     while (is_fault_active("STALLED_READ", descriptor)) {
         usleep(10000);
     }
