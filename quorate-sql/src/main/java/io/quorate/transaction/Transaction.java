@@ -27,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The snapshot, locks and uncommitted writes of one transaction. One thread at a time uses it. */
 public final class Transaction {
+    /** From this size on, an entry records its account, and {@code quorate archive changes} lists it. */
+    private static final int MIN_ATTRIBUTED_CHANGE_COUNT = 10;
 
     private static final int WRITE_BYTES = 80;
     private static final int MAX_INLINE_LOCK_COUNT = 2000;
@@ -54,9 +56,17 @@ public final class Transaction {
 
         private final WriteTrace trace;
 
-        Commit(Executor executor, WriteTrace trace) {
+        private final @Nullable String account;
+
+        Commit(Executor executor, WriteTrace trace, @Nullable String account) {
+            this.account = account;
             this.executor = executor;
             this.trace = trace;
+        }
+
+        @Override
+        public @Nullable String getAccount() {
+            return account;
         }
 
         @Override
@@ -394,7 +404,8 @@ public final class Transaction {
         WriteTrace trace = requester.control().getTrace();
         trace.markAsWrite();
         trace.enterPhase(WritePhase.BATCH);
-        Commit commit = new Commit(executor, trace);
+        Commit commit =
+                new Commit(executor, trace, undoLog.size() >= MIN_ATTRIBUTED_CHANGE_COUNT ? requester.account() : null);
         // Started before the submission, so that a step-down either refuses the entry or ends the timer.
         CompletableFuture<Boolean> timer = startReplyTimer(commit, payload.length);
         // A large transaction finishes on a worker, which no hold may have to await after it has appended its entry.

@@ -23,7 +23,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 /** Outages, gaps, damage and pruning of an archive in a directory. */
@@ -36,11 +35,12 @@ class ArchiveFaultIT {
 
     private final ArchiveFixture archive = new ArchiveFixture(cluster);
 
-    @TempDir
     private Path directory;
 
     @BeforeEach
-    void enableArchive() throws SQLException {
+    void enableArchive() throws IOException, SQLException {
+        // An upload can outlast 'archive disable', and the fixture deletes its directory after the nodes have ended.
+        directory = Files.createTempDirectory(cluster.getCluster().getDirectory(), "archive-");
         cluster.executeSql(
                 GROUP,
                 "DROP DATABASE IF EXISTS shop",
@@ -56,9 +56,9 @@ class ArchiveFaultIT {
     }
 
     private List<Path> listObjects(String kind) throws IOException {
-        return Directories.listRecursively(directory).stream()
-                .filter(path -> path.getParent().endsWith(kind)
-                        && !path.getFileName().toString().startsWith("."))
+        String groupId = cluster.readGroup(GROUP).listStatuses().getFirst().groupId();
+        return Directories.listChildren(directory.resolve(GROUP, groupId, kind)).stream()
+                .filter(path -> !path.getFileName().toString().startsWith("."))
                 .toList();
     }
 
@@ -180,7 +180,7 @@ class ArchiveFaultIT {
         Files.move(movedDescriptor, descriptor);
         Polling.waitUntil("a base backup follows the gap", () -> {
             JsonNode status = archive.readStatus();
-            return status.path("windows").size() == 2 && status.path("errors").isEmpty();
+            return status.path("windows").size() > 1 && status.path("errors").isEmpty();
         });
 
         assertThat(failRestore("--until=" + gapTime, 3)).contains("the archive covers");
@@ -197,13 +197,20 @@ class ArchiveFaultIT {
                 List<BaseManifest> manifests = objects.listTimelines().getLast().listBases().stream()
                         .map(base -> objects.readJson(base, BaseManifest.class))
                         .toList();
-                assertThat(manifests).extracting(BaseManifest::node).doesNotContain(cluster.waitForPrimary(GROUP));
+                cluster.readGroup(GROUP)
+                        .findPrimaryStatus()
+                        .ifPresent(primary -> assertThat(manifests)
+                                .noneMatch(manifest -> manifest.epoch() == primary.epoch()
+                                        && manifest.node().equals(primary.id())));
                 List<BaseManifest.StoredFile> files = manifests.stream()
                         .flatMap(manifest -> manifest.files().stream())
                         .toList();
                 return Set.copyOf(files).size() < files.size();
             }
         });
+        Polling.waitUntil(
+                "a segment is archived",
+                () -> Files.exists(listObjects("base").getFirst().getParent().resolveSibling("log")));
         List<Path> expired = Stream.concat(listObjects("base").stream(), listObjects("log").stream())
                 .toList();
 

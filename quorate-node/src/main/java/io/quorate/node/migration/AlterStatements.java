@@ -75,7 +75,10 @@ final class AlterStatements {
                 .map(Migration::getId)
                 .map(id -> execution.awaitMigration(id, () -> execution.recordAttachment(id)))
                 .orElseGet(() -> execution.awaitMigration(
-                        statementId, () -> submitter.submitMigration(epoch, spec, Controls.DEFAULT)));
+                        statementId,
+                        () -> submitter
+                                .withAccount(context.getOptions().user())
+                                .submitMigration(epoch, spec, Controls.DEFAULT)));
     }
 
     /** Throws error 3572 if the text has another meaning, because running it afterwards would not undo that result. */

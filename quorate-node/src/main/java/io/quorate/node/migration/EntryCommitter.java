@@ -26,15 +26,26 @@ final class EntryCommitter {
 
     private final CommitService commitService;
     private final Supplier<SqlEngine> engine;
+    private final @Nullable String account;
 
     EntryCommitter(CommitService commitService, Supplier<SqlEngine> engine) {
+        this(commitService, engine, null);
+    }
+
+    private EntryCommitter(CommitService commitService, Supplier<SqlEngine> engine, @Nullable String account) {
+        this.account = account;
         this.commitService = commitService;
         this.engine = engine;
     }
 
+    /** Returns a committer whose entries record {@code sqlAccount}. */
+    EntryCommitter withAccount(String sqlAccount) {
+        return new EntryCommitter(commitService, engine, sqlAccount);
+    }
+
     /** Completes once the entry is committed and applied on this node. */
     CompletableFuture<@Nullable Void> commitPayload(long epoch, byte[] payload) {
-        return CommitService.adaptCallback(callback -> commitService.submit(epoch, payload, callback));
+        return CommitService.adaptCallback(account, callback -> commitService.submit(epoch, payload, callback));
     }
 
     /** Completes once a majority has confirmed that this node is still the primary of {@code epoch}. */

@@ -32,6 +32,11 @@ final class MigrationSubmitter {
         this.committer = committer;
     }
 
+    /** Returns a submitter whose entries record {@code account}. */
+    MigrationSubmitter withAccount(String account) {
+        return new MigrationSubmitter(migrations, planner, committer.withAccount(account));
+    }
+
     /**
      * Completes once the submission is applied. A migration that need not queue is planned first, on the calling
      * thread, so that an invalid change throws {@code SqlException} and leaves no record. The caller holds the schema

@@ -29,6 +29,11 @@ final class ReplicatedDdlService implements DdlService {
     }
 
     @Override
+    public CompletableFuture<@Nullable Void> changeCatalog(long epoch, CatalogEntry entry, String account) {
+        return committer.withAccount(account).commitPayload(epoch, entry.encode());
+    }
+
+    @Override
     public Alteration alterTable(
             long epoch, Supplier<TableDefinition> table, String statement, StatementContext context) {
         return alterStatements.runStatement(epoch, table, statement, context);
