@@ -15,8 +15,8 @@ import org.rocksdb.RocksDB;
 
 /** The 64-bit XXH3 hash, from RocksDB's library if that exports it, where it is twice as fast as in Java. Thread-safe. */
 public final class Xxh3 {
-    /** Below this length the native call costs more than it saves. */
-    private static final int MIN_NATIVE_BYTES = 64;
+    /** A native call allocates two segments. For each row, they were half of a build's garbage (journal/build-pacing.md). */
+    private static final int MIN_NATIVE_BYTES = 1024;
 
     private static final Hasher64 JAVA_HASHER = Hashing.xxh3_64();
     private static final @Nullable MethodHandle NATIVE_FUNCTION = findNativeFunction();
