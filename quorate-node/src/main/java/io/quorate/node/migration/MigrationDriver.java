@@ -45,6 +45,9 @@ final class MigrationDriver {
     /** Bounds the delay of a start for a node that is catching up. */
     private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(2);
 
+    /** A primary whose writes take longer to be applied checks its readiness while it holds them. */
+    private static final Duration PROMPT_APPLY_TIMEOUT = Duration.ofMillis(100);
+
     /** What the drivers of one node share. {@code stepRequester} schedules the next {@link #advanceMigration}. */
     record Services(
             Replica replica,
@@ -314,13 +317,31 @@ final class MigrationDriver {
 
     private CompletableFuture<?> cutOver(Migration migration, Stage.Running running, List<String> leftOutNodes) {
         return holdLimit
-                .prepareHold(() -> services.committer()
-                        .awaitCommits(running.plan().source().id())
-                        .thenCompose(_ -> services.builds().confirmReady(running)))
+                .prepareHold(() -> probeReadiness(running))
                 .thenCompose(mayHold -> {
                     checkAttempt(mayHold, migration);
-                    return commitCutOver(migration, running, leftOutNodes);
-                });
+                    return confirmLastingReadiness(migration, running);
+                })
+                .thenCompose(staysReady -> commitCutOver(migration, running, leftOutNodes, staysReady));
+    }
+
+    /**
+     * Completes with whether the cut-over needs no check while it holds the writes. Apply must be prompt for that, because
+     * nothing limits the hold once the entry is appended.
+     */
+    private CompletableFuture<Boolean> confirmLastingReadiness(Migration migration, Stage.Running running) {
+        if (!services.builds().isConflictFree(running)
+                || services.planner().involvesOtherTables(migration.spec(), running.plan())) {
+            return CompletableFuture.completedFuture(false);
+        }
+        return probeReadiness(running).completeOnTimeout(false, PROMPT_APPLY_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    /** Waits for the same events as a hold, but delays no write. */
+    private CompletableFuture<Boolean> probeReadiness(Stage.Running running) {
+        return services.committer()
+                .awaitCommits(running.plan().source().id())
+                .thenCompose(_ -> services.builds().confirmReady(running));
     }
 
     private static void checkAttempt(boolean mayContinue, Migration migration) {
@@ -334,18 +355,24 @@ final class MigrationDriver {
 
     /**
      * No write to the table is appended between the readiness check and the entry, so the shadow table that was exact
-     * and free of conflicts at the check still is at the entry, on every node.
+     * and free of conflicts at the check still is at the entry, on every node. If it {@code staysReady} whatever is
+     * written, the entry follows the last write without that check, which saves a commit's round trip.
      */
-    private CompletableFuture<?> commitCutOver(Migration migration, Stage.Running running, List<String> leftOutNodes) {
+    private CompletableFuture<?> commitCutOver(
+            Migration migration, Stage.Running running, List<String> leftOutNodes, boolean staysReady) {
         byte[] payload = new MigrationEntry.CutOver(
                         migration.getId(), running.buildId(), Instant.now(), leftOutNodes, countCopiedRows(running))
                 .encode();
         EntryCommitter committer = services.committer();
         RelatedTables related = services.planner().findRelatedTables(migration.spec(), running.plan());
-        return committer.runCutOver(running.plan(), related, drained -> {
+        boolean isPipelined = staysReady && related.equals(RelatedTables.NONE);
+        EntryCommitter.HeldAction action = earlierWrites -> {
             long startNanos = System.nanoTime();
             return holdLimit
-                    .limitWait(drained.thenCompose(_ -> services.builds().confirmReady(running))
+                    .limitWait(earlierWrites
+                            .thenCompose(_ -> isPipelined
+                                    ? CompletableFuture.completedFuture(true)
+                                    : services.builds().confirmReady(running))
                             .thenCompose(ready -> ready
                                     ? confirmForeignKeys(migration, running, related)
                                     : CompletableFuture.completedFuture(false)))
@@ -354,11 +381,15 @@ final class MigrationDriver {
                         return committer.commitPayload(epoch, payload);
                     })
                     .thenRun(() -> LOG.info(
-                            "migration {} cut over: write_hold_micros={}, left_out={}",
+                            "migration {} cut over: write_hold_micros={}, left_out={}, pipelined={}",
                             migration.getId(),
                             (System.nanoTime() - startNanos) / 1000,
-                            leftOutNodes));
-        });
+                            leftOutNodes,
+                            isPipelined));
+        };
+        return isPipelined
+                ? committer.runPipelinedCutOver(running.plan(), action)
+                : committer.runCutOver(running.plan(), related, action);
     }
 
     /** Runs under the holds, which keep the {@code held} tables from being created, replaced or written. */
