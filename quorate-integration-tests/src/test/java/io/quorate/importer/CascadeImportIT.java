@@ -91,7 +91,9 @@ INSERT INTO cart SELECT id, id FROM user;
             try {
                 shop.startImport(SOURCE, "--max-rows-per-second=2000").assertExitCode(0);
                 shop.waitForStatus(
-                        "a part is copied", status -> status.get("copied_rows").asLong() >= 6 * ROW_COUNT);
+                        "a part is copied",
+                        status -> status.get("copied_rows").asLong() >= 6 * ROW_COUNT
+                                || !status.get("state").asString().equals("copying"));
                 String primary = CLUSTER.waitForPrimary("g1");
                 CLUSTER.getProcess(primary).kill();
                 CLUSTER.waitForPrimary("g1");

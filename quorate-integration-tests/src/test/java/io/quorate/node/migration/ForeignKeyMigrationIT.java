@@ -10,6 +10,7 @@ import io.quorate.cluster.admin.migration.GroupMigration;
 import io.quorate.cluster.admin.migration.GroupMigration.State;
 import io.quorate.testing.ClusterFixture;
 import io.quorate.testing.Polling;
+import io.quorate.workload.group.GroupAdmin;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.regex.Matcher;
@@ -140,6 +141,42 @@ class ForeignKeyMigrationIT {
         executeOnPrimary("CREATE TABLE later (a INT, FOREIGN KEY (a) REFERENCES children (parent))");
         runControl("complete");
         assertThat(waitForState(State.ROLLED_BACK).error()).contains("6125");
+    }
+
+    @Test
+    void enforcesTheKeyOnANodeThatWasLeftOutAndIsPromoted() throws SQLException {
+        GroupAdmin admin = CLUSTER.createAdmin("g1");
+        String leftOutNode = CLUSTER.listReplicas("g1").getFirst();
+        admin.limitDisk(leftOutNode, -1);
+        try {
+            startMigration("MODIFY parent BIGINT, " + ADD_KEY + ", FORCE", "--max-rows-per-second=1");
+            Polling.waitUntil(
+                    "the node's build is suspended",
+                    () -> showMigration().nodes().stream()
+                            .anyMatch(node -> String.valueOf(node.waitReason()).contains("restarts when it fits")));
+            runControl("throttle", "--max-rows-per-second=0");
+            assertThat(waitForState(State.COMPLETED).leftOutNodes()).contains(leftOutNode);
+            // Both statements change the definition of the table that the node has yet to build.
+            executeOnPrimary(
+                    "ALTER TABLE parents MODIFY id BIGINT",
+                    "RENAME TABLE parents TO owners",
+                    "DELETE FROM owners WHERE id > 10");
+        } finally {
+            admin.limitDisk(leftOutNode, Long.MAX_VALUE);
+        }
+        Polling.waitUntil(
+                "the node is promoted",
+                () -> CLUSTER.runCommand("switchover", "g1", "--to", leftOutNode, "--yes")
+                                .exitCode()
+                        == 0);
+
+        assertSqlError(1452, () -> executeOnPrimary("INSERT INTO children VALUES (11, 11, 0)"));
+        executeOnPrimary("DELETE FROM owners WHERE id = 1");
+        try (Connection connection = CLUSTER.connectToNode(leftOutNode)) {
+            assertThat(queryLong(connection, "SELECT COUNT(*) FROM " + id + ".children"))
+                    .isEqualTo(9);
+        }
+        CLUSTER.runCommand("group", "check", "g1").assertExitCode(0);
     }
 
     private void executeOnPrimary(String... statements) throws SQLException {

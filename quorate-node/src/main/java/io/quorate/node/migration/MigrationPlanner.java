@@ -195,6 +195,9 @@ final class MigrationPlanner {
         MigrationPlan plan = planLayout(spec, time);
         TableDefinition target = new ForeignKeyRules(store.getCatalog(), store.getGroupVersion(), spec.foreignKeyMode())
                 .resolveChange(plan.source(), plan.target());
+        new TableChange(plan.source(), target)
+                .listAddedForeignKeys()
+                .forEach(key -> checkDatabase(key.parent().database(), spec));
         MigrationPlan resolved =
                 new MigrationPlan(plan.layoutVersion(), plan.source(), target, plan.autoIncrement(), plan.rules());
 

@@ -21,6 +21,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Checks a schema change against the tables that foreign keys relate to the changed one. Failures are {@code SqlException}s. */
 public record ForeignKeyRules(Catalog catalog, GroupVersion groupVersion, ForeignKeyMode mode) {
@@ -55,9 +56,31 @@ public record ForeignKeyRules(Catalog catalog, GroupVersion groupVersion, Foreig
                 checkKeptLink(link, kept, resolved, link.isSelfReference() ? resolved : link.parent());
             }
         }
+        checkRenames(new TableChange(source, resolved));
         CatalogEditor trial = CatalogEditor.createTrial(catalog);
         trial.replaceTable(resolved, 0);
         return requireNonNull(trial.buildCatalog().findTable(target.id()));
+    }
+
+    /** MySQL renames a key's column only in place, so a replica could not repeat a change that also needs its COPY algorithm. */
+    private void checkRenames(TableChange change) {
+        TableDefinition source = change.source();
+        Stream<Integer> referencedIds = catalog.listLinksTo(source).stream()
+                .flatMap(link -> link.listParentColumns().stream())
+                .map(Column::id);
+        boolean renamesColumn = Stream.concat(
+                        referencedIds, source.foreignKeys().stream().flatMap(key -> key.columnIds().stream()))
+                .anyMatch(id -> change.target()
+                        .findColumnById(id)
+                        .filter(column -> !column.name()
+                                .equalsIgnoreCase(
+                                        source.findColumnById(id).orElseThrow().name()))
+                        .isPresent());
+        if (renamesColumn && CopyAlgorithm.isRequired(new TableClauses(List.of()), change, ForeignKeyMode.UNCHECKED)) {
+            throw new SqlException(
+                    ErrorCode.ALTER_ALGORITHM_REASON,
+                    "ALGORITHM=COPY is not supported. Reason: Columns participating in a foreign key are renamed. Rename them in a statement of their own.");
+        }
     }
 
     /** Throws unless every child of {@code parent} is among {@code droppedIds}. */
@@ -138,29 +161,31 @@ public record ForeignKeyRules(Catalog catalog, GroupVersion groupVersion, Foreig
         if (mode == ForeignKeyMode.CHECKED && !link.isWidened()) {
             changed.checkNotWidened();
         }
-        findRefusedColumn(link.listParentColumns(), changed.listParentColumns()).ifPresent(column -> {
-            throw new SqlException(
-                    ErrorCode.CHANGE_REFERENCED_COLUMN,
-                    "Cannot change column '%s': used in a foreign key constraint '%s' of table '%s'"
-                            .formatted(column.name(), key.name(), child.getQualifiedName()));
-        });
-        findRefusedColumn(link.listChildColumns(), changed.listChildColumns()).ifPresent(column -> {
-            throw new SqlException(
-                    ErrorCode.CHANGE_REFERENCING_COLUMN,
-                    "Cannot change column '%s': used in a foreign key constraint '%s'"
-                            .formatted(column.name(), key.name()));
-        });
+        findRefusedColumn(link, link.listParentColumns(), changed.listParentColumns())
+                .ifPresent(column -> {
+                    throw new SqlException(
+                            ErrorCode.CHANGE_REFERENCED_COLUMN,
+                            "Cannot change column '%s': used in a foreign key constraint '%s' of table '%s'"
+                                    .formatted(column.name(), key.name(), child.getQualifiedName()));
+                });
+        findRefusedColumn(link, link.listChildColumns(), changed.listChildColumns())
+                .ifPresent(column -> {
+                    throw new SqlException(
+                            ErrorCode.CHANGE_REFERENCING_COLUMN,
+                            "Cannot change column '%s': used in a foreign key constraint '%s'"
+                                    .formatted(column.name(), key.name()));
+                });
     }
 
-    private Optional<Column> findRefusedColumn(List<Column> sources, List<Column> targets) {
+    private Optional<Column> findRefusedColumn(ForeignKeyLink link, List<Column> sources, List<Column> targets) {
         return IntStream.range(0, sources.size())
-                .filter(part -> isRefused(new ColumnChange(sources.get(part), targets.get(part))))
+                .filter(part -> isRefused(link, new ColumnChange(sources.get(part), targets.get(part))))
                 .mapToObj(sources::get)
                 .findFirst();
     }
 
-    /** A column that keeps its keys keeps every reference. MySQL also refuses each change that needs its COPY algorithm. */
-    private boolean isRefused(ColumnChange change) {
+    /** A column that keeps its keys keeps every reference. MySQL also refuses each change that needs its COPY algorithm, but has no widened key. */
+    private boolean isRefused(ForeignKeyLink link, ColumnChange change) {
         boolean mayChangeKeys = !change.keepsKeys()
                 || change.addsAutoIncrement()
                 || !change.source().findExpression().equals(change.target().findExpression());
@@ -169,8 +194,9 @@ public record ForeignKeyRules(Catalog catalog, GroupVersion groupVersion, Foreig
             case OPERATOR -> mayChangeKeys;
             case CHECKED ->
                 mayChangeKeys
-                        || !CopyAlgorithm.keepsStorage(
-                                change.source().type(), change.target().type());
+                        || !(link.isWidened()
+                                || CopyAlgorithm.keepsStorage(
+                                        change.source().type(), change.target().type()));
         };
     }
 
