@@ -1,0 +1,61 @@
+# Slow primaries and slow replicas
+
+**Decision: each node measures its delays and its own load, and is slow only if a peer would carry that load without those delays.**
+
+## Problem
+
+With 5% of its processor, or a disk of 400 reads/s, a primary answered under 100 of 3,000 writes/s within a second. It kept its role beside four healthy replicas, because
+`PrimaryRole` detects only a complete lack of progress, and `status` showed nothing.
+
+The hard part is the other direction. A primary always has more work than its replicas, so its delays are always the longest. Real hosts withhold one to three of eight
+cores, and their disks [stall for seconds](disk-stalls.md). A needless switchover at peak load costs more than either.
+
+## Signals
+
+| Option | Verdict |
+|---|---|
+| The latency of writes | Not built. It cannot tell load from a fault, a replica has none to compare, and a paused process does not see the time that requests spend in its sockets. |
+| Replicas judge the primary's silences | Not built. They see no disk, and a slow network looks the same. A primary that is too slow to decide is replaced by the [timeout](failure-detection.md). |
+| The host's pressure and device counters | Not built. They miss a paused or throttled process, and nodes on one host share them. |
+| **The same three probes on every node** | Chosen |
+
+- A timer on the replication thread gives the share of time in which a message would wait over 25 ms. The thread's own processor time and garbage collections are subtracted.
+- That timer samples the age of the running fsync, so one of 1.5 s shows before it ends. Replicas write the same log, so they are comparable.
+- The existing probe of the tables' disk now reads a random block of a table file, because the block of `CURRENT` stays in every cache.
+
+## Is the load the cause?
+
+| Resource | Rule | Why |
+|---|---|---|
+| Processor | The peer's used and idle time is three times what the node uses, and 0.4 cores more | A primary that uses four cores is never slow beside a peer of eight, whatever its host withholds. |
+| Disk | The node's reads a second, times the peer's latency, are under 0.5 | A saturated disk completes at least one read in each unloaded latency. So this fails for two equal disks, without knowing their capacity. The stalls of the main job had 10,000 reads/s, which gives 3. |
+| | Under 64 MiB/s, and 0.4 idle cores | A build or a compaction can use up the bandwidth, and a probe can wait for a processor. |
+
+A busy primary also stays while its requests do not wait for its disk, and the delay is under four times the threshold. Hosts have had reads of 8 to 26 ms for minutes, which a table in memory does not notice.
+
+The price is that a primary whose host halves its processors at peak load stays. So does one that pauses for 200 ms every second, unless a peer has cores to spare.
+
+## What failed
+
+The first version moved primaries on a saturated host. Eight groups of the small profile shared four cores with their load generator, and made **35 switchovers in three minutes.** Each was followed by a write gap of up to 14 s.
+No unit test or simulation had that case, because their loads were our own guesses. There were three mistakes:
+
+- Such a host delays the busiest of its nodes for 20 to 60% of the time, and an idle one for 0%. We had assumed that an undelayed peer could get a whole processor.
+- The small profile's `ActiveProcessorCount` looks like a quota, under which the idle time was unknown and taken as 100%.
+- Time at a positive nice value counted as spare, although builds of that profile compete at nice 5. Only idle time counts now.
+
+Halving the processor ratio for severe delays was tried for one commit. The simulator then moved a primary that used five cores.
+
+## Acting
+
+- **The primary hands over by itself,** with the ordinary switchover, which needs neither its fsync nor its apply. At 5% of a processor that took 170 ms. It does not wait for open transactions, which could add a second, unless only its fsyncs are slow.
+- **Reports have a frame type of their own,** and not a field in `AppendReply`, because replicas compare themselves with each other too.
+- **A slow replica tells routers that it serves no reads,** as a drained one does. That needs no new message, works with routers of 0.2.0, and returns with their slow start. A session already carries the index that it has seen.
+- **The rate is bounded twice.** A group waits 10 s between moves. A node avoids the role for a minute after it was slow, and twice as long after each further handover, up to 32 minutes. If the cause follows the role, the simulator makes at most ten moves in 200 s.
+  A restart forgets that state.
+
+## Results
+
+Stress runs on a loaded machine promoted a successor after 3.1 to 4.3 s, and once, with slow reads, after 6 s. With all five disks equally slow, nothing moved.
+
+`SlowNodeIT` raises the thresholds and assumes an idle host, because a saturated test machine rightly finds no slow node. For that reason the fault `slow_primary` checks the history, and not that a switchover happens.
