@@ -28,7 +28,7 @@ cores, and their disks [stall for seconds](disk-stalls.md). A needless switchove
 | Resource | Rule | Why |
 |---|---|---|
 | Processor | The peer's used and idle time is three times what the node uses, and 0.4 cores more | A primary that uses four cores is never slow beside a peer of eight, whatever its host withholds. |
-| Disk | The node's reads a second, times the peer's latency, are under 0.5 | A saturated disk completes at least one read in each unloaded latency. So this fails for two equal disks, without knowing their capacity. The stalls of the main job had 10,000 reads/s, which gives 3. |
+| Disk | The node's reads a second, times the peer's latency, are under 1.5 | A saturated disk completes several reads in each unloaded latency. So this fails for two equal disks, without knowing their capacity. The stalls of the main job had 10,000 reads/s, which gives 3. |
 | | Under 64 MiB/s, and 0.4 idle cores | A build or a compaction can use up the bandwidth, and a probe can wait for a processor. |
 
 A busy primary also stays while its requests do not wait for its disk, and the delay is under four times the threshold. Hosts have had reads of 8 to 26 ms for minutes, which a table in memory does not notice.
@@ -43,6 +43,9 @@ No unit test or simulation had that case, because their loads were our own guess
 - Such a host delays the busiest of its nodes for 20 to 60% of the time, and an idle one for 0%. We had assumed that an undelayed peer could get a whole processor.
 - The small profile's `ActiveProcessorCount` looks like a quota, under which the idle time was unknown and taken as 100%.
 - Time at a positive nice value counted as spare, although builds of that profile compete at nice 5. Only idle time counts now.
+
+The limit for reads was first 0.5. A disk of 400 reads/s, which the process's counters showed as 800, then passed only beside a peer of 0.6 ms, and one handover came 3 s late.
+Equal volumes that are capped far below 3,000 reads/s still look unequal under overload; only the bounds on the rate limit those moves.
 
 Halving the processor ratio for severe delays was tried for one commit. The simulator then moved a primary that used five cores.
 

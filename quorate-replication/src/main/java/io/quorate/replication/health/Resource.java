@@ -33,8 +33,8 @@ public enum Resource {
     /** Half of what the slowest common cloud volumes deliver. */
     private static final long MAX_BYTES_PER_SECOND = 64L << 20;
 
-    /** Half of each second. */
-    private static final long MAX_BUSY_MICROS = 500_000;
+    /** The time of all reads of one second, for 1.5 reads in flight. */
+    private static final long MAX_BUSY_MICROS = 1_500_000;
 
     private final long slowDelay;
     final long minDurationMillis;
@@ -87,9 +87,7 @@ public enum Resource {
             return MIN_PROCESSOR_RATIO * load.usedMillicores() + MIN_IDLE_MILLICORES
                     > peer.load().availableMillicores();
         }
-        // A saturated disk completes at least one read in each of its unloaded latencies. If the peer's disk could do
-        // these
-        // reads one at a time and be half idle, it is the faster one.
+        // A saturated disk has several reads in progress. If the peer's would need fewer for this rate, it is faster.
         return load.readsPerSecond() * peer.readMicros() > MAX_BUSY_MICROS
                 || load.bytesPerSecond() > MAX_BYTES_PER_SECOND
                 // The measured durations include the wait for a processor after each request.
