@@ -19,6 +19,8 @@ public enum Fault {
     DELETE_WITNESS,
     PAUSE_PRIMARY,
     PAUSE_REPLICA,
+    /** The primary runs for a few milliseconds between pauses that are too short for a failover, until it is replaced. */
+    SLOW_PRIMARY,
     ISOLATE_PRIMARY,
     ISOLATE_PRIMARY_WITH_REPLICA,
     DROP_MESSAGES_FROM_PRIMARY,

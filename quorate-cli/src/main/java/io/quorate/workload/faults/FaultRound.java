@@ -1,5 +1,6 @@
 package io.quorate.workload.faults;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import io.quorate.base.Deadline;
 import io.quorate.base.Majority;
 import io.quorate.base.Parallel;
@@ -35,6 +36,11 @@ final class FaultRound {
 
     /** Some scenarios reach no cut-over during the fault. */
     private static final Duration CUT_OVER_TIMEOUT = Duration.ofSeconds(3);
+
+    /** A primary keeps its role if its host is saturated, or if every replica was recently slow. */
+    private static final Duration MAX_THROTTLE_DURATION = Duration.ofSeconds(10);
+
+    private static final Duration THROTTLE_PAUSE = Duration.ofMillis(95);
 
     private static final int MAX_HOLD_MILLIS = 400;
     private static final int MAX_KILL_DELAY_MILLIS = 30;
@@ -100,6 +106,7 @@ final class FaultRound {
             case DELETE_WITNESS -> killAndDamage(List.of(anyNode), injector::deleteWitness);
             case PAUSE_PRIMARY -> pauseNode(primary);
             case PAUSE_REPLICA -> pauseNode(replicas.getFirst());
+            case SLOW_PRIMARY -> throttlePrimary();
             case ISOLATE_PRIMARY -> isolateMinority(List.of(primary));
             case ISOLATE_PRIMARY_WITH_REPLICA -> isolateMinority(List.of(primary, replicas.getFirst()));
             case DROP_MESSAGES_FROM_PRIMARY -> dropMessages(List.of(primary), replicas);
@@ -242,6 +249,29 @@ final class FaultRound {
     private void pauseNode(String nodeId) {
         injectAndHold(() -> injector.pauseNode(nodeId));
         injector.resumeNode(nodeId);
+    }
+
+    private void throttlePrimary() {
+        AtomicBoolean hasEnded = new AtomicBoolean();
+        Runnable throttling = () -> {
+            while (!hasEnded.get()) {
+                injector.pauseNode(primary);
+                Timing.sleep(THROTTLE_PAUSE);
+                injector.resumeNode(primary);
+            }
+        };
+        Runnable waiting = () -> {
+            try {
+                injectAndHold(() -> Deadline.after(MAX_THROTTLE_DURATION).waitUntil(this::hasOtherPrimary, THROTTLE_PAUSE));
+            } finally {
+                hasEnded.set(true);
+            }
+        };
+        Parallel.runAll(List.of(throttling, waiting), 2, Runnable::run);
+    }
+
+    private boolean hasOtherPrimary() {
+        return admin.readGroup().findPrimary().filter(member -> !member.id().equals(primary)).isPresent();
     }
 
     private void isolateMinority(List<String> minority) {
