@@ -89,6 +89,7 @@ Each file records one design decision: the problem, the options with their figur
 - [The shadow table build](shadow-build.md)
 - [Every node builds everything, or nodes share the scan](shared-build.md)
 - [Making the simulator find bugs](simulation.md)
+- [Slow primaries and slow replicas](slow-nodes.md)
 - [The small profile: false promotions, memory and idle CPU](small-profile.md)
 - [Why the rounds of a long `bench faults` run slowed](soak-slowdown.md)
 - [SQL execution](sql-execution.md)
@@ -108,3 +109,4 @@ Each file records one design decision: the problem, the options with their figur
 - [The unique-key filter beyond 125 million keys](unique-key-filter.md)
 - [Where a write waits](write-phases.md)
 - [Verifying the writes that follow a read-back](write-verification.md)
+- [Seconds without writes after the loss of a zone](zone-loss.md)

@@ -36,7 +36,8 @@ One timing differs: reads resume when a suspension ends, not at the next poll.
 
 - While `group repair --from` or a recovery promoted a suspended node, the override also let it serve reads as a replica, for up to 15 s and
   from a copy whose choice could still fail. The override now covers only the promotion; `NodeEligibilityTest` and `ReplicaStateTest` failed without that.
-  It was not reproduced on processes. Once promoted, the node still answers as the primary until the choice, its next entry, is committed.
+  It was not reproduced on processes. Once promoted, the node still answered as the primary until the choice was committed. It now refuses logins, reads and every entry but those of the check until then
+  (`SuspendedPrimaryTest`). That restriction is latched at the promotion: if it could begin within an epoch, a write could be accepted after one on which it depends was refused.
 - Copying depends on the store's damage, not on the quarantine, which ends one poll after the damage.
 - The snapshot server refuses an uncompared node's tables to members, but not to a backup, which runs a check of its own.
 

@@ -1,6 +1,5 @@
 package io.quorate.workload.faults;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import io.quorate.base.Deadline;
 import io.quorate.base.Majority;
 import io.quorate.base.Parallel;
@@ -18,6 +17,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -262,7 +262,8 @@ final class FaultRound {
         };
         Runnable waiting = () -> {
             try {
-                injectAndHold(() -> Deadline.after(MAX_THROTTLE_DURATION).waitUntil(this::hasOtherPrimary, THROTTLE_PAUSE));
+                injectAndHold(
+                        () -> Deadline.after(MAX_THROTTLE_DURATION).waitUntil(this::hasOtherPrimary, THROTTLE_PAUSE));
             } finally {
                 hasEnded.set(true);
             }
@@ -271,7 +272,10 @@ final class FaultRound {
     }
 
     private boolean hasOtherPrimary() {
-        return admin.readGroup().findPrimary().filter(member -> !member.id().equals(primary)).isPresent();
+        return admin.readGroup()
+                .findPrimary()
+                .filter(member -> !member.id().equals(primary))
+                .isPresent();
     }
 
     private void isolateMinority(List<String> minority) {

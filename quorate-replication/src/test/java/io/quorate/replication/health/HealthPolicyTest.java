@@ -215,7 +215,9 @@ class HealthPolicyTest {
     void prefersNetworkVolumeOfOneMillisecondToDiskOfFewReads() {
         peers.put(N2, createReport(new HealthSample(0, 1000, 1000, LIGHT_LOAD), AVAILABLE));
 
-        assertThat(runFor(4000, new HealthSample(0, 1000, 500_000, new Load(1500, 4000, 800, 6 << 20))).handoverTargets()).containsExactly(N2);
+        assertThat(runFor(4000, new HealthSample(0, 1000, 500_000, new Load(1500, 4000, 800, 6 << 20)))
+                        .handoverTargets())
+                .containsExactly(N2);
     }
 
     @Test
