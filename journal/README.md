@@ -49,6 +49,7 @@ Each file records one design decision: the problem, the options with their figur
 - [DDL on the source during an import](import-ddl.md)
 - [Waits and retries of an import](import-waits.md)
 - [Import from a running MySQL server](import.md)
+- [Foreign keys](foreign-keys.md)
 - [Joins and subqueries](joins.md)
 - [Applying an entry of any size](large-entries.md)
 - [Tables larger than memory](large-tables.md)
