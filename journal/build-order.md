@@ -21,7 +21,7 @@ can only make them end together.
 ## Decisions
 
 **A failover promotes the most advanced build.** A primary builds slowest, so this evens out the ends. In runs C and F the new primary was
-the node with the lowest id, and was ready 22 and 34 s after two replicas.
+the eligible node with the lowest id, and two replicas were ready 34 s before it in F, and three 22 s before it in C.
 
 - The progress only breaks ties between nodes with the same readiness, log and backlog. A ready node with a shorter log would first copy the tail, and fence a second epoch.
 - A node freezes the value while it probes. Two probers could otherwise see different values and nominate two nodes.

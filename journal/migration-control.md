@@ -21,6 +21,31 @@ the build and its fsyncs: on tmpfs the later rewrites took 110 ms. A class-loadi
 cut-over showed 7 ms of its 41 ms write hold in the linking of one pattern switch, which created
 the event record on the apply thread. That work moved to the migration thread.
 
+## One round trip in the write gap
+
+On separate machines the cut-over held writes for 16 to 40 ms, and the gap in acknowledgements was 20 to 36 ms against a limit of 25. A trace at 3,000 writes/s on
+one loaded machine, one run, showed these steps after the last acknowledgement:
+
+| Step | ms |
+|---|---|
+| Apply the last writes, and check readiness | 1.5 |
+| Commit the cut-over entry | 0.9 |
+| Apply it | 2.1 |
+| Run the first held statement on the new layout | 3.6 |
+| Commit that | 2.3 |
+
+A commit takes about 6 ms there, so the two commits are half of the gap. The check exists because one of the last writes could be a conflict. Many changes, the main job's
+among them, have none (`ShadowPlan.isConflictFree`). The primary then confirms its readiness before the hold, and appends the entry once the earlier writers have submitted theirs,
+which removes the first two steps.
+
+- **The classification is narrower than that for kept indexes:** only copied fields and widened numbers. A wrong answer would commit a cut-over that no node can apply.
+- **The hold still lasts until the earlier writers have ended,** because their pending rows have the old layout.
+- **The limit of 500 ms ends with the append.** So the primary first checks that its writes are applied within 100 ms, and waits for large transactions as before.
+- **The cost:** if the primary's own build fails verification during the hold, the cut-over is committed anyway, and the primary steps down like a left-out node.
+- **Rejected:** releasing the writes when the entry is appended. Statements would need the new layout's keyspaces and caches before apply has published them.
+
+Commit 16dd2063 has the trace, and a switch between the two ways.
+
 ## Grace period
 
 A fixed minimum of 2 s would add a third to a 6 s migration whenever one node is late. The primary
@@ -28,7 +53,7 @@ waits only for a node whose estimated remaining time, less its apply lag and 100
 and fits in what is left of the period. The lag counts because a lagging node keeps building until
 it reaches the cut-over entry. A node without an estimate gets no grace, which is why small
 migrations often list healthy nodes as not yet ready; those block for a few milliseconds. That was later changed: the 100 ms are no
-longer subtracted, and a node without an estimate gets that long. Under a row limit, [nodes catch up](returning-nodes.md) long before the end.
+longer subtracted, and a node without an estimate gets that long. A replica that is current now gets [much longer](build-order.md). Under a row limit, [nodes catch up](returning-nodes.md) long before the end.
 
 A switchover closes client connections, and the primary is normally the last to be ready because
 it has the most other work. It is therefore replaced only if its build failed, or it both stayed and
