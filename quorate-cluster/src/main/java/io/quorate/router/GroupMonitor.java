@@ -50,6 +50,7 @@ final class GroupMonitor {
     private final Set<String> disconnectedNodeIds = ConcurrentHashMap.newKeySet();
     private final PermitQueue primaryReads = new PermitQueue(MAX_PRIMARY_READS);
     private final MemoryPool heldMemory;
+    private final ReadBalancer readBalancer = new ReadBalancer();
     private Map<String, String> memberDescriptors = Map.of();
     private Map<String, String> clusterFileDescriptors = Map.of();
     private GroupState state = new GroupState();
@@ -106,6 +107,11 @@ final class GroupMonitor {
         return primaryReads;
     }
 
+    /** See {@link ReadBalancer#recordRead}. */
+    void recordRead(String nodeId, long latencyNanos) {
+        readBalancer.recordRead(nodeId, latencyNanos);
+    }
+
     MemoryPool getHeldMemory() {
         return heldMemory;
     }
@@ -125,6 +131,7 @@ final class GroupMonitor {
 
     private void handleTick() {
         state.advanceTick();
+        readBalancer.advanceTick(table.replicas().stream().map(Route::nodeId).toList());
         watchers.values().forEach(MemberWatcher::connectIfNeeded);
         publishTable();
     }
@@ -178,7 +185,7 @@ final class GroupMonitor {
             return;
         }
         RoutingTable previous = table;
-        RoutingTable next = state.createTable(memberDescriptors.size(), generation.getChoice());
+        RoutingTable next = state.createTable(memberDescriptors.size(), generation.getChoice()).withReducedShares(readBalancer.getShares());
         table = next;
         primaryPublished |= next.primary() != null;
         boolean primaryChanged = !Objects.equals(previous.primary(), next.primary());

@@ -81,6 +81,7 @@ final class RouterSession implements CommandHandler, NodeStream.Listener {
     private int generation;
     private long lastSequence;
     private long idleSinceNanos;
+    private long readStartNanos;
 
     /** Whether {@code node} was chosen for a KILL, and may not have applied all that the session has seen. */
     private boolean attachedForKill;
@@ -376,6 +377,7 @@ final class RouterSession implements CommandHandler, NodeStream.Listener {
         }
         nodeIsNew = false;
         holdDeadline = null;
+        readStartNanos = isWritable() ? 0 : System.nanoTime();
         requireNonNull(node).sendMessage(attempt);
     }
 
@@ -383,6 +385,9 @@ final class RouterSession implements CommandHandler, NodeStream.Listener {
         state.applyUpdate(response.update());
         releasePrimaryReadPermit();
         idleSinceNanos = System.nanoTime();
+        if (!isWritable()) {
+            group.recordRead(requireNonNull(node).getRoute().nodeId(), idleSinceNanos - readStartNanos);
+        }
         byte[] packets = answered.prependBufferedParts(response.packets());
         answered.discardBufferedParts();
         if (response.nextStatementOffset() == 0) {

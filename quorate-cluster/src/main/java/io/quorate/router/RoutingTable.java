@@ -1,5 +1,6 @@
 package io.quorate.router;
 
+import java.util.HashMap;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.List;
 import java.util.Map;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param groupId the generation that the nodes hold, or null if that is unknown
  * @param replicas the reachable replicas within the lag bound
- * @param slowStartShares the fraction of its sessions that each recently returned node takes, by node id
+ * @param sessionShares the fraction of its sessions that each recently returned or congested node takes, by node id
  * @param committedIndex a log index that is known to be committed
  * @param refusal why writes are refused without being held, or null
  * @param superseded completes when the next table is published
@@ -21,7 +22,7 @@ record RoutingTable(
         @Nullable String groupId,
         @Nullable Route primary,
         List<Route> replicas,
-        Map<String, Double> slowStartShares,
+        Map<String, Double> sessionShares,
         Set<String> reachableNodeIds,
         long committedIndex,
         @Nullable String refusal,
@@ -32,6 +33,14 @@ record RoutingTable(
         return new RoutingTable(null, null, List.of(), Map.of(), Set.of(), 0, null, new CompletableFuture<>());
     }
 
+    /** Returns this table with each share multiplied by the node's value in {@code factors}. */
+    RoutingTable withReducedShares(Map<String, Double> factors) {
+        Map<String, Double> shares = new HashMap<>(sessionShares);
+        factors.forEach((nodeId, factor) -> shares.merge(nodeId, factor, (first, second) -> first * second));
+        return new RoutingTable(
+                groupId, primary, replicas, Map.copyOf(shares), reachableNodeIds, committedIndex, refusal, superseded);
+    }
+
     /** Returns the primary, unless there is none or it is in {@code failedRoutes}. */
     @Nullable
     Route selectWriteRoute(Set<Route> failedRoutes) {
@@ -40,7 +49,7 @@ record RoutingTable(
 
     /**
      * Returns a replica, in {@code zone} if possible, or else the primary. Rendezvous hashing spreads sessions evenly
-     * and moves only those whose own replica has left or returned. A replica in its slow start takes further sessions only if no other can.
+     * and moves only those whose own replica has left or returned. A replica with a reduced share takes further sessions only if no other can.
      */
     @Nullable
     Route selectReadRoute(long sessionId, @Nullable String zone, Set<Route> failedRoutes) {
@@ -50,7 +59,7 @@ record RoutingTable(
             long hash = Hashing.komihash5_0()
                     .hashLongLongToLong(sessionId, replica.nodeId().hashCode());
             boolean admitted = Integer.toUnsignedLong((int) hash)
-                    < 0x1p32 * slowStartShares.getOrDefault(replica.nodeId(), FULL_SHARE);
+                    < 0x1p32 * sessionShares.getOrDefault(replica.nodeId(), FULL_SHARE);
             long score = (admitted ? 2L << Integer.SIZE : 0)
                     + (replica.zone().equals(zone) ? 1L << Integer.SIZE : 0)
                     + (hash >>> Integer.SIZE);
