@@ -44,6 +44,8 @@ No unit test or simulation had that case, because their loads were our own guess
 - The small profile's `ActiveProcessorCount` looks like a quota, under which the idle time was unknown and taken as 100%.
 - Time at a positive nice value counted as spare, although builds of that profile compete at nice 5. Only idle time counts now.
 
+The same run then had no slow node and no switchover.
+
 The limit for reads was first 0.5. A disk of 400 reads/s, which the process's counters showed as 800, then passed only beside a peer of 0.6 ms, and one handover came 3 s late.
 Equal volumes that are capped far below 3,000 reads/s still look unequal under overload; only the bounds on the rate limit those moves.
 
@@ -58,6 +60,13 @@ Halving the processor ratio for severe delays was tried for one commit. The simu
   A restart forgets that state.
 
 ## Results
+
+One run on a quiet machine of 32 cores, whose host withheld 21 s: 3,000 writes/s through a router, during a migration. Write p99 in ms, in the seconds from the fault on:
+
+| The primary's fault | Switchover after | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|---|
+| Runs for 5 of every 100 ms | About 3 s | 202 | 573 | 1,025 | 1,193 | 10 | 6 |
+| 400 reads/s | About 3 s | 264 | 742 | 1,201 | 1,468 | 6 | 5 |
 
 Stress runs on a loaded machine promoted a successor after 3.1 to 4.3 s, and once, with slow reads, after 6 s. With all five disks equally slow, nothing moved.
 

@@ -39,6 +39,7 @@ Eight groups and their load generator ran on four cores of a loaded machine, wit
 
 The five groups that lost their primary had a new one after 0.7 to 1.1 s, and their first write after 1.3 to 3.2 s. Switchovers in the same run took about 0.1 s, and were followed by gaps of 1.4 to 14 s. So on such a host most of a gap comes **after** the promotion,
 when all writers reconnect to a node whose code is cold. We did not trace it further, and the load generator had the same cores.
+In a second run two groups had a gap of 21 s with no fault and no promotion, which would fit two of its connection timeouts. So such a gap need not involve the protocol at all.
 
 A third cause needs no defect. A group whose third node was killed had no majority until that node had started, which took 11 s on a saturated host, or until the zone returned, after 24 s and a restart. That fits the 30 s.
 

@@ -185,7 +185,8 @@ final class GroupMonitor {
             return;
         }
         RoutingTable previous = table;
-        RoutingTable next = state.createTable(memberDescriptors.size(), generation.getChoice()).withReducedShares(readBalancer.getShares());
+        RoutingTable next = state.createTable(memberDescriptors.size(), generation.getChoice())
+                .withReducedShares(readBalancer.getShares());
         table = next;
         primaryPublished |= next.primary() != null;
         boolean primaryChanged = !Objects.equals(previous.primary(), next.primary());

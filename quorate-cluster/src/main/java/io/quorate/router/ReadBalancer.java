@@ -69,10 +69,15 @@ final class ReadBalancer {
     /** {@code replicaIds} are the replicas that currently take reads. */
     void advanceTick(List<String> replicaIds) {
         loads.keySet().retainAll(replicaIds);
-        replicaIds.forEach(id -> loads.computeIfAbsent(id, _ -> new ReplicaLoad()).finishTick());
-        double bestNanos = loads.values().stream().mapToDouble(load -> load.latencyNanos).min().orElse(0);
+        replicaIds.forEach(
+                id -> loads.computeIfAbsent(id, _ -> new ReplicaLoad()).finishTick());
+        double bestNanos = loads.values().stream()
+                .mapToDouble(load -> load.latencyNanos)
+                .min()
+                .orElse(0);
         for (ReplicaLoad load : loads.values()) {
-            if (load.concurrency >= MIN_CONCURRENCY && load.latencyNanos > TOLERATED_RATIO * bestNanos + TOLERATED_NANOS) {
+            if (load.concurrency >= MIN_CONCURRENCY
+                    && load.latencyNanos > TOLERATED_RATIO * bestNanos + TOLERATED_NANOS) {
                 load.share = Math.max(MIN_SHARE, DECREASE_FACTOR * load.share);
             } else if (load.latencyNanos <= bestNanos + TOLERATED_NANOS) {
                 load.share = Math.min(1, load.share + INCREASE_STEP);

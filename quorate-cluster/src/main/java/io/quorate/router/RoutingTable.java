@@ -1,7 +1,7 @@
 package io.quorate.router;
 
-import java.util.HashMap;
 import com.dynatrace.hash4j.hashing.Hashing;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
