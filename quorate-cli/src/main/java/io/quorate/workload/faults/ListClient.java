@@ -94,15 +94,27 @@ final class ListClient {
         }
     }
 
+    /** Sends writes of one row without a pause. They hold no lock across a round trip, so only the node limits their rate. */
+    void sendPointWrites(Tasks tasks) {
+        writesOnly = true;
+        try (session) {
+            while (tasks.isRunning()) {
+                appendToOneHotRow();
+            }
+        }
+    }
+
+    private void appendToOneHotRow() {
+        appendToHotRows(List.of(keys.choosePairToAppend(random, !writesOnly).get(random.nextInt(2))));
+    }
+
     private void sendRandomWrite() {
         switch (random.nextInt(10)) {
             case 0 -> appendToColdRow(keys.allocateColdKey());
             case 1 -> appendToColdRow(keys.acquireColdKey());
             case 2 -> deleteRow(keys.acquireColdKey());
             case 3, 4 -> appendToHotRows(keys.choosePairToAppend(random, !writesOnly));
-            default ->
-                appendToHotRows(
-                        List.of(keys.choosePairToAppend(random, !writesOnly).get(random.nextInt(2))));
+            default -> appendToOneHotRow();
         }
     }
 

@@ -26,7 +26,7 @@ public final class ListWorkload implements AutoCloseable {
     private static final int REQUESTS_PER_CONNECTION_SECOND = 150;
 
     /** More than a node lets wait without a refusal. */
-    private static final int OVERLOAD_CLIENT_COUNT = 800;
+    private static final int OVERLOAD_CLIENT_COUNT = 1000;
 
     private static final Duration OVERLOAD_DURATION = Duration.ofSeconds(6);
 
@@ -66,13 +66,13 @@ public final class ListWorkload implements AutoCloseable {
         startClients(writesPerSecond, (client, interval) -> client.sendWrites(interval, tasks, () -> !writesSuspended));
     }
 
-    /** Runs many further clients, which write on the node without a pause while it is primary. */
+    /** Runs many further clients, which write on the node without a pause. */
     void runOverload(String nodeId) {
         try (Tasks clients = new Tasks()) {
             for (int index = 0; index < OVERLOAD_CLIENT_COUNT; index++) {
                 ListClient client =
                         new ListClient(group.getEndpoints().getNode(nodeId), keys, recorder, random.split());
-                clients.start("overload-" + index, () -> client.sendWrites(Duration.ofNanos(1), clients, () -> true));
+                clients.start("overload-" + index, () -> client.sendPointWrites(clients));
             }
             Timing.sleep(OVERLOAD_DURATION);
             clients.stop(ListClient.RESPONSE_TIMEOUT);
