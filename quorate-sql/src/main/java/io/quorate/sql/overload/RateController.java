@@ -26,14 +26,14 @@ final class RateController {
     private static final long RELEASE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** If refusals have not ended a backlog within this time, they pause, and the capacity is measured again. */
-    private static final long MAX_INEFFECTIVE_NANOS = TimeUnit.SECONDS.toNanos(6);
+    private static final long MAX_INEFFECTIVE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private static final long MEASUREMENT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** Refusals that end no backlog only cost throughput, so each consecutive pause is twice as long, within these bounds. */
-    private static final long MIN_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final long MIN_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(4);
 
-    private static final long MAX_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(8);
+    private static final long MAX_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private final BacklogDetector detector = new BacklogDetector();
     private double limit = UNLIMITED;
