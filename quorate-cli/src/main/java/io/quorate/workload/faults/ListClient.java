@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Phaser;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -94,10 +95,16 @@ final class ListClient {
         }
     }
 
-    /** Sends writes of one row without a pause. They hold no lock across a round trip, so only the node limits their rate. */
-    void sendPointWrites(Tasks tasks) {
+    /** Connects, waits for {@code start}, and sends writes of one row without a pause. They hold no lock across a round trip, so only the node limits their rate. */
+    void sendPointWrites(Tasks tasks, Phaser start) {
         writesOnly = true;
         try (session) {
+            try {
+                refreshRole();
+            } finally {
+                // Logins would otherwise compete with the writes, and take most of the time.
+                start.arriveAndAwaitAdvance();
+            }
             while (tasks.isRunning()) {
                 appendToOneHotRow();
             }

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Phaser;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -28,7 +29,7 @@ public final class ListWorkload implements AutoCloseable {
     /** More than a node lets wait without a refusal. */
     private static final int OVERLOAD_CLIENT_COUNT = 1000;
 
-    private static final Duration OVERLOAD_DURATION = Duration.ofSeconds(6);
+    private static final Duration OVERLOAD_DURATION = Duration.ofSeconds(5);
 
     private final TargetGroup group;
     private final List<SqlEndpoint> nodes;
@@ -68,12 +69,14 @@ public final class ListWorkload implements AutoCloseable {
 
     /** Runs many further clients, which write on the node without a pause. */
     void runOverload(String nodeId) {
+        Phaser start = new Phaser(OVERLOAD_CLIENT_COUNT + 1);
         try (Tasks clients = new Tasks()) {
             for (int index = 0; index < OVERLOAD_CLIENT_COUNT; index++) {
                 ListClient client =
                         new ListClient(group.getEndpoints().getNode(nodeId), keys, recorder, random.split());
-                clients.start("overload-" + index, () -> client.sendPointWrites(clients));
+                clients.start("overload-" + index, () -> client.sendPointWrites(clients, start));
             }
+            start.arriveAndAwaitAdvance();
             Timing.sleep(OVERLOAD_DURATION);
             clients.stop(ListClient.RESPONSE_TIMEOUT);
         }
