@@ -4,7 +4,7 @@
 Statements above 8 KiB are never refused, and wait in a queue of their own.** The goal, 80% of the capacity within a second at 2 and 5 times the capacity, is met only where a refusal is much
 cheaper than a request. For point writes it is not.
 
-All figures are single runs on a machine with a load average of 20 to 110 on 32 cores, so only large differences mean anything. The clients are a pool of 4,000 connections, fed in an open loop,
+Unless stated, figures are single runs on a machine with a load average of 20 to 110 on 32 cores, so only large differences mean anything. The clients are a pool of 4,000 connections, fed in an open loop,
 that drops a request after 1 s.
 
 ## Problem
@@ -42,13 +42,23 @@ With capacity 1, load *k* and a refusal that costs *r*, the pool drains only if 
 | Cold writes on two cores, 2 times | 85 to 99% | 14 to 28% |
 | The same, 5 times | 88 to 93% | 0 to 2% |
 
-A lower floor would answer about 65% in time in the third row. It would also halve the throughput wherever refusing is futile, and was not tried. Only a bounded queue in the client avoids the cost.
+On a quiet machine, with an earlier controller (`de9dcc72`; `31c5f477` has a floor of 70%), one run each of 12 s. The capacity was measured on cold code, so the true overload was lower than stated.
+
+| Primary | Floor of 85% | Floor of 70% |
+|---|---|---|
+| Two cores, direct | Almost nothing in time at 2 and 5 times | 0 to 64% in time at 2 times; nothing at 5 |
+| One core, direct | In time again from the 11th second at 2 times; nothing at 5 | All in time at 2 times; nothing at 5 |
+| One core, through a router | Over 100% in time from the 10th or 11th second, at both | The same |
+| Two cores, through a router | Nothing refused and nothing in time | The same |
+
+A router's shared connection makes refusals cheaper for the node. In the last row the queue was not in the node, so probably in the router, **which has no admission control.** The lower floor did better on one core. It was not
+chosen, because it also costs that throughput wherever refusing is futile. Only a bounded queue in the client avoids the cost.
 
 ## What failed
 
 - **A fixed delay of 50 ms as the signal while refusing.** Refusals made the loop's iteration shorter than that while the pool was still full, so the limit rose too early. The model showed it. Refusals now count as waiting statements.
 - **Lowering the capacity after any sample without a refusal.** Each garbage collection lowered it further. It now takes a second of such samples.
-- **Trusting the first measurement.** A closed loop of 4,000 connections reached the limit while the code was cold, and stayed at 13,500 writes/s of 27,000. Refusals that end no backlog within 6 s now pause for 2 to 8 s, which measures again.
+- **Trusting the first measurement.** A closed loop of 4,000 connections reached the limit while the code was cold, and stayed at 13,500 writes/s of 27,000. Refusals that end no backlog within 10 s now pause for 4 to 10 s, which measures again. A limit of 6 s was too short for a queue that was draining. The cold runs above had that limit.
 
 ## Bulk statements
 
@@ -60,7 +70,7 @@ A statement returns its share when it blocks, or after 1 s, so the queue takes p
 | 200 connections with 250 rows each | 7 | 1,001 | 0 | 0 |
 | 2,000 connections | 113 | 843 | 3,597 | 0 |
 
-The batches ran at 86,000 and 58,000 rows/s before, and 63,000 in both after. The price is that one large row waits behind a flood of batches, and that such a flood is not refused.
+The batches ran at 86,000 and 58,000 rows/s before, and 63,000 in both after. With 6,000 connections, 377 of 3,000 updates a second were in time instead of 149; the waiting packets still take 130 MB of the heap. The price is that one large row waits behind a flood of batches, and that such a flood is not refused.
 
 ## Stalled clients
 
@@ -78,5 +88,8 @@ An update of 100,000 rows stopped other writes for 1,053 ms.
 
 The 1,056 ms were evacuation failures and a full collection from 1,022 to 147 MiB: no marking starts during mixed collections. The last two changes were not measured apart. Two clients with 100,000 rows had gaps of 299 and 646 ms.
 
-**The goal of 100 ms is missed.** Collections of 300 ms remain, each time when the heap grows and touches its new pages inside the pause. A full initial heap would take that memory from the row cache. The entry of 40 MB also precedes
+**The goal of 100 ms is missed.** Collections of 300 ms remain, each time when the heap grows and touches its new pages inside the pause. A full initial heap would take that memory from the row cache. The entry of about 20 MB also precedes
 other writes in the log, which only a transaction of several entries would avoid. Reads on the primary still wait for its apply.
+
+**With five nodes on two cores of the loaded machine, two concurrent updates of 140,000 rows still depose the primary,** in two of two runs. Marking falls behind, and a collection of 1.7 to 2.6 s exceeds the announced 1,350 ms.
+A timeout that follows the primary's recent stalls would cover that. It needs a new peer message, and was not built.
