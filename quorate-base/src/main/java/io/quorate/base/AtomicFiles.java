@@ -1,5 +1,6 @@
 package io.quorate.base;
 
+import java.nio.channels.FileChannel;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.quorate.platform.Directories;
@@ -70,7 +71,11 @@ public final class AtomicFiles {
             // createTempFile uses mode 0600, so a secret is never readable by other users.
             Path temporaryFile = Files.createTempFile(directory, "." + file.getFileName(), ".tmp");
             try {
-                Files.write(temporaryFile, content, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+                // With the option SYNC, Files.write would wait for the disk after each 8 KiB.
+                Files.write(temporaryFile, content);
+                try (FileChannel channel = FileChannel.open(temporaryFile, StandardOpenOption.WRITE)) {
+                    channel.force(true);
+                }
                 attributeWriter.writeAttributes(temporaryFile);
                 Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
             } finally {
