@@ -18,6 +18,11 @@ public final class Aead {
     public static final int TAG_BYTES = 16;
 
     private static final int KEY_BYTES = 32;
+    
+    /** The JVM uses the processor's AES instructions only in methods that are called often, which is 30 times as fast. */
+    private static final int UPDATE_BYTES = 1024;
+
+    private static final int WARM_UP_BYTES = 24 << 20;
     private static final SecureRandom RANDOM = new SecureRandom();
 
     private final SecretKey key;
@@ -33,6 +38,11 @@ public final class Aead {
         }
     }
 
+    /** For a process that only decrypts, which the JDK does in one call: compiles the code that both directions share. */
+    public static void warmUpCipher() {
+        new Aead(new byte[KEY_BYTES], new byte[0]).encrypt(new byte[0], ByteBuffer.allocate(WARM_UP_BYTES));
+    }
+
     public static byte[] generateRandomBytes(int count) {
         byte[] bytes = new byte[count];
         RANDOM.nextBytes(bytes);
@@ -46,7 +56,11 @@ public final class Aead {
                 .put(header)
                 .put(nonce);
         try {
-            createCipher(Cipher.ENCRYPT_MODE, nonce).doFinal(plaintext, output);
+            Cipher cipher = createCipher(Cipher.ENCRYPT_MODE, nonce);
+            for (int offset = plaintext.position(); offset < plaintext.limit(); offset += UPDATE_BYTES) {
+                cipher.update(plaintext.slice(offset, Math.min(UPDATE_BYTES, plaintext.limit() - offset)), output);
+            }
+            cipher.doFinal(ByteBuffer.allocate(0), output);
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException("the JDK has no AES-GCM", e);
         }

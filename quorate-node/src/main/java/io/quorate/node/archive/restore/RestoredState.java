@@ -1,5 +1,6 @@
 package io.quorate.node.archive.restore;
 
+import io.quorate.base.Aead;
 import io.quorate.base.OperationException;
 import io.quorate.base.Parallel;
 import io.quorate.cluster.admin.NodeStatus;
@@ -47,7 +48,8 @@ public final class RestoredState implements AutoCloseable {
     public static RestoredState restorePoint(
             Archive archive, List<Timeline.Window> windows, RestorePoint point, RestoreContext context)
             throws IOException {
-        RestoredState state = null;
+        Thread.ofPlatform().name("cipher-warm-up").daemon().start(Aead::warmUpCipher);
+ RestoredState state = null;
         for (int attempt = 0; state == null; attempt++) {
             try {
                 state = loadBase(archive, windows.get(attempt).base(), context);
