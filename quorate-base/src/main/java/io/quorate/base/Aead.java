@@ -18,7 +18,7 @@ public final class Aead {
     public static final int TAG_BYTES = 16;
 
     private static final int KEY_BYTES = 32;
-    
+
     /** The JVM uses the processor's AES instructions only in methods that are called often, which is 30 times as fast. */
     private static final int UPDATE_BYTES = 1024;
 

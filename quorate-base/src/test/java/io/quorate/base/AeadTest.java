@@ -1,11 +1,13 @@
 package io.quorate.base;
 
-import java.util.Arrays;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class AeadTest {
     private final Aead aead = new Aead(new byte[] {1}, new byte[] {2});
 
@@ -18,7 +20,8 @@ class AeadTest {
 
             assertThat(encrypted).startsWith(9);
             assertThat(aead.decrypt(encrypted, 1).orElseThrow()).isEqualTo(Arrays.copyOfRange(content, 7, 7 + length));
-            assertThat(new Aead(new byte[] {1}, new byte[] {3}).decrypt(encrypted, 1)).isEmpty();
+            assertThat(new Aead(new byte[] {1}, new byte[] {3}).decrypt(encrypted, 1))
+                    .isEmpty();
         }
     }
 }

@@ -31,7 +31,7 @@ public final class RestoreProgress {
 
     synchronized void addProgress(long count) {
         doneCount += count;
-        if (nextLine.isExpired()) {
+        if (count > 0 && nextLine.isExpired()) {
             printLine("");
         }
     }

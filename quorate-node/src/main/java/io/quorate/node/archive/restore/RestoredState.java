@@ -49,7 +49,7 @@ public final class RestoredState implements AutoCloseable {
             Archive archive, List<Timeline.Window> windows, RestorePoint point, RestoreContext context)
             throws IOException {
         Thread.ofPlatform().name("cipher-warm-up").daemon().start(Aead::warmUpCipher);
- RestoredState state = null;
+        RestoredState state = null;
         for (int attempt = 0; state == null; attempt++) {
             try {
                 state = loadBase(archive, windows.get(attempt).base(), context);
