@@ -90,6 +90,7 @@ Each file records one design decision: the problem, the options with their figur
 - [The shadow table build](shadow-build.md)
 - [Every node builds everything, or nodes share the scan](shared-build.md)
 - [Making the simulator find bugs](simulation.md)
+- [Reads leave a congested replica](read-balancing.md)
 - [Slow primaries and slow replicas](slow-nodes.md)
 - [The small profile: false promotions, memory and idle CPU](small-profile.md)
 - [Why the rounds of a long `bench faults` run slowed](soak-slowdown.md)
