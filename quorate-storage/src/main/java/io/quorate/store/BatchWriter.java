@@ -34,8 +34,8 @@ final class BatchWriter {
     static final String REDO_KEY = "redo-batch";
     static final int WRITER_COUNT = 3;
 
-    /** Several milliseconds of work, so that only a backlog pays for waking other threads. */
-    private static final int MIN_PARALLEL_RECORD_COUNT = 1024;
+    /** Twice a deferred batch during a build at peak load, so that only a backlog pays for the threads and the redo record. */
+    private static final int MIN_PARALLEL_RECORD_COUNT = 2048;
 
     private static final int MAX_PARALLEL_BYTES = 8 << 20;
     private static final int MAX_PARALLEL_BYTES_PER_RECORD = 1 << 10;
