@@ -30,7 +30,9 @@ import org.rocksdb.WriteOptions;
 final class RocksOptions implements AutoCloseable {
     private static final long MIB = 1L << 20;
     private static final long DELETE_BYTES_PER_SECOND = 256 * MIB;
-    private static final long DELETE_STEP_BYTES = 4 * MIB;
+    private static final long DELETE_STEP_BYTES = 2 * MIB;
+    /** Compactions free about as much as they write, and the rest of the rate is for dropped keyspaces. */
+    private static final int DELETE_TO_WRITE_RATIO = 2;
 
     /** A start opens every table file of a smaller store, and so finds more damage. Others open at their first read. */
     private static final int MIN_FILE_COUNT_FOR_LAZY_OPEN = 256;
@@ -210,9 +212,10 @@ final class RocksOptions implements AutoCloseable {
         return fileManager.getTotalSize();
     }
 
-    /** Limits the writes of flushes and compactions. */
+    /** Limits the writes of flushes and compactions and, because a file system may discard freed blocks, the deletions. */
     void setFileWriteRate(long bytesPerSecond) {
         fileWriteLimiter.setBytesPerSecond(bytesPerSecond);
+        fileManager.setDeleteRateBytesPerSecond(Math.min(DELETE_BYTES_PER_SECOND, DELETE_TO_WRITE_RATIO * bytesPerSecond));
     }
 
     /** Returns the bytes that flushes and compactions have written since the previous call. */
