@@ -18,7 +18,8 @@ import java.util.function.BooleanSupplier;
 /** Takes a build through its passes on the calling thread, from where its manifest ends (journal/range-pipeline.md). */
 final class BuildPipeline {
     private static final long REPLAY_POLL_NANOS = MILLISECONDS.toNanos(5);
-    private static final Duration LOOKUP_PREPARATION_TIMEOUT = Duration.ofSeconds(2);
+    /** Covers a flush at the lowest rate. */
+    private static final Duration LOOKUP_PREPARATION_TIMEOUT = Duration.ofSeconds(5);
 
     /** A drop stalls apply briefly, so it waits until a prompt cut-over is unlikely. */
     private static final long DELTA_RETENTION_NANOS = MILLISECONDS.toNanos(5000);
