@@ -215,7 +215,8 @@ final class RocksOptions implements AutoCloseable {
     /** Limits the writes of flushes and compactions and, because a file system may discard freed blocks, the deletions. */
     void setFileWriteRate(long bytesPerSecond) {
         fileWriteLimiter.setBytesPerSecond(bytesPerSecond);
-        fileManager.setDeleteRateBytesPerSecond(Math.min(DELETE_BYTES_PER_SECOND, DELETE_TO_WRITE_RATIO * bytesPerSecond));
+        fileManager.setDeleteRateBytesPerSecond(
+                Math.min(DELETE_BYTES_PER_SECOND, DELETE_TO_WRITE_RATIO * bytesPerSecond));
     }
 
     /** Returns the bytes that flushes and compactions have written since the previous call. */

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import org.HdrHistogram.Histogram;
 
 /**
@@ -14,15 +15,16 @@ import org.HdrHistogram.Histogram;
  */
 final class LatencySignal {
     static final long WINDOW_NANOS = SECONDS.toNanos(2);
-    private static final int BASELINE_WINDOW_COUNT = 4;
+    private static final int BASELINE_WINDOW_COUNT = 5;
 
     private static final long OVERLOAD_MARGIN_NANOS = Duration.ofMillis(8).toNanos();
 
     private final long minLimitNanos;
     private final double toleratedRatio;
-    private final Deque<Histogram> baselineWindows = new ArrayDeque<>();
+    private final Deque<Long> baselineP99Nanos = new ArrayDeque<>();
     private final Histogram samples = new Histogram(2);
     private long windowStartNanos;
+    private long baselineEndNanos;
     private long limitNanos;
     private long excessCount;
     private long overloadCount;
@@ -41,7 +43,7 @@ final class LatencySignal {
         excessCount += nanos > limitNanos ? 1 : 0;
         overloadCount += nanos > limitNanos + OVERLOAD_MARGIN_NANOS ? 1 : 0;
         if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
-            addBaselineWindow();
+            addBaselineWindow(nowNanos);
         }
     }
 
@@ -61,14 +63,18 @@ final class LatencySignal {
         limitNanos = nanos;
     }
 
-    private void addBaselineWindow() {
-        if (baselineWindows.size() == BASELINE_WINDOW_COUNT) {
-            baselineWindows.removeFirst();
+    private void addBaselineWindow(long nowNanos) {
+        if (nowNanos - baselineEndNanos > BASELINE_WINDOW_COUNT * WINDOW_NANOS) {
+            baselineP99Nanos.clear();
         }
-        baselineWindows.addLast(samples.copy());
-        samples.reset();
-        baselineWindows.forEach(samples::add);
-        limitNanos = Math.max(minLimitNanos, (long) (samples.getValueAtPercentile(99) * toleratedRatio));
+        baselineEndNanos = nowNanos;
+        if (baselineP99Nanos.size() == BASELINE_WINDOW_COUNT) {
+            baselineP99Nanos.removeFirst();
+        }
+        baselineP99Nanos.addLast(samples.getValueAtPercentile(99));
+        // With the median, one stall before a build does not allow it that latency throughout.
+        List<Long> sortedNanos = baselineP99Nanos.stream().sorted().toList();
+        limitNanos = Math.max(minLimitNanos, (long) (sortedNanos.get(sortedNanos.size() / 2) * toleratedRatio));
         clearSamples();
     }
 

@@ -201,7 +201,8 @@ public final class Pacer {
         if (writeReading != null && writeReading.showsBacklog() && nowNanos - pauseStartNanos < MAX_PAUSE_NANOS) {
             pauseEndNanos = nowNanos + PAUSE_STEP_NANOS;
         }
-        localSignals.forEach((name, signal) -> unusedReadings.put(name, signal.takeReading()));
+        localSignals.forEach(
+                (name, signal) -> unusedReadings.put(name, signal.takeReading().limitExcess()));
         Map.Entry<String, LatencyReading> worst = Collections.max(
                 unusedReadings.entrySet(),
                 Comparator.comparingDouble(entry -> entry.getValue().excessFraction()));

@@ -99,6 +99,30 @@ class PacerTest {
     }
 
     @Test
+    void ignoresOneStallInTheBaseline() {
+        simulateCommits(primary, 7000, () -> 20, false);
+        simulateCommits(primary, 500, () -> 200, false);
+        simulateCommits(primary, 3000, () -> 20, false);
+
+        simulateCommits(primary, 5000, () -> 40, true);
+
+        assertThat(getBudget(replica)).isEqualTo(Pacer.MIN_BUDGET);
+    }
+
+    @Test
+    void growsSoonAfterABacklogOnAnotherHost() {
+        for (int step = 0; step < 200; step++) {
+            nowNanos += 50 * MILLISECOND;
+            double excess = step < 20 ? 1 : 0;
+            replica.recordAppliedEntries(1000, nowNanos);
+            replica.acceptWriteReading(new LatencyReading(MILLISECOND, excess, excess).keepOnlyBacklog(), false);
+            replica.chargeWork(0, nowNanos);
+        }
+
+        assertThat(getBudget(replica)).isEqualTo(WORKER_COUNT);
+    }
+
+    @Test
     void keepsTheLimitAfterPromotion() {
         simulateCommits(primary, 10_000, () -> 20, false);
         simulateCommits(primary, 1000, () -> 20, true);
