@@ -13,6 +13,7 @@ import io.quorate.workload.client.SqlSession;
 import io.quorate.workload.group.GroupAdmin;
 import io.quorate.workload.group.TargetGroup;
 import io.quorate.workload.table.TableLayout;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
@@ -33,19 +34,26 @@ final class ReferenceWorkload implements AutoCloseable {
     /** Few keys make most writes compete for the same parents. */
     private static final int KEY_COUNT = 12;
 
+    /** The keys move on, or a later write would soon repair every orphan before an audit. */
+    private static final int WRITES_PER_KEY = 8;
+
+    /** The tables grow, so the delay after an audit is this multiple of its duration. */
+    private static final int AUDIT_DELAY_FACTOR = 10;
+
     private static final int WRITERS_PER_NODE = 4;
     private static final Duration WRITE_INTERVAL = Duration.ofMillis(4);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+    private static final Duration MAX_AUDIT_DELAY = Duration.ofSeconds(5);
     private static final Set<Integer> CONSTRAINT_ERRORS = Set.of(1062, 1451, 1452);
 
     private static final List<String> WRITES = List.of(
-            "INSERT IGNORE INTO " + PARENTS + " VALUES (%d), (%d)",
-            "DELETE FROM " + PARENTS + " WHERE id = %d",
-            "UPDATE " + PARENTS + " SET id = %d WHERE id = %d",
-            "INSERT INTO " + CHILDREN + " VALUES (%d, %d) ON DUPLICATE KEY UPDATE parent = VALUES(parent)",
-            "REPLACE INTO " + CHILDREN + " VALUES (%d, %d)",
-            "REPLACE INTO " + NOTES + " VALUES (%d, %d, NULL)",
-            "REPLACE INTO " + NOTES + " VALUES (%d MOD 2, NULL, %d)");
+            "INSERT IGNORE INTO " + PARENTS + " VALUES (?), (?)",
+            "DELETE FROM " + PARENTS + " WHERE id = ?",
+            "UPDATE " + PARENTS + " SET id = ? WHERE id = ?",
+            "INSERT INTO " + CHILDREN + " VALUES (?, ?) ON DUPLICATE KEY UPDATE parent = VALUES(parent)",
+            "REPLACE INTO " + CHILDREN + " VALUES (?, ?)",
+            "REPLACE INTO " + NOTES + " VALUES (?, ?, NULL)",
+            "REPLACE INTO " + NOTES + " VALUES (? MOD 2, NULL, ?)");
 
     private static final String ORPHAN_COUNT = """
 SELECT (SELECT COUNT(*) FROM %2$s WHERE parent NOT IN (SELECT id FROM %1$s)) + (SELECT COUNT(*) FROM %3$s \
@@ -85,10 +93,7 @@ WHERE (child IS NOT NULL AND child NOT IN (SELECT id FROM %2$s)) OR (parent IS N
     private void sendWrites(SqlEndpoint node, RandomGenerator random) {
         try (SqlSession session = new SqlSession(ListClient.RESPONSE_TIMEOUT)) {
             while (tasks.isRunning()) {
-                SqlSession.Request<Boolean> write =
-                        () -> session.prepareStatement(WRITES.get(random.nextInt(WRITES.size()))
-                                        .formatted(random.nextInt(KEY_COUNT), random.nextInt(KEY_COUNT)))
-                                .execute();
+                SqlSession.Request<Boolean> write = () -> executeRandomWrite(session, random);
                 try {
                     session.execute(
                             node,
@@ -107,9 +112,20 @@ WHERE (child IS NOT NULL AND child NOT IN (SELECT id FROM %2$s)) OR (parent IS N
         }
     }
 
+    private boolean executeRandomWrite(SqlSession session, RandomGenerator random) throws SQLException {
+        String sql = WRITES.get(random.nextInt(WRITES.size()));
+        PreparedStatement statement = session.prepareStatement(sql);
+        long firstKey = writeCount.sum() / WRITES_PER_KEY;
+        for (int index = (int) sql.chars().filter(character -> character == '?').count(); index > 0; index--) {
+            statement.setLong(index, firstKey + random.nextInt(KEY_COUNT));
+        }
+        return statement.execute();
+    }
+
     private void auditPeriodically(SqlEndpoint node) {
         try (SqlSession session = new SqlSession(ListClient.RESPONSE_TIMEOUT)) {
             while (tasks.isRunning()) {
+                long startNanos = Timing.getNanos();
                 try {
                     long orphanCount = session.execute(node, () -> session.queryLong(ORPHAN_COUNT));
                     auditCount.increment();
@@ -119,7 +135,8 @@ WHERE (child IS NOT NULL AND child NOT IN (SELECT id FROM %2$s)) OR (parent IS N
                 } catch (SQLException _) {
                     // A fault can fail a read, and the list workload checks which reads may fail.
                 }
-                Timing.sleep(POLL_INTERVAL);
+                Timing.sleep(POLL_INTERVAL.plusNanos(
+                        Math.min(AUDIT_DELAY_FACTOR * (Timing.getNanos() - startNanos), MAX_AUDIT_DELAY.toNanos())));
             }
         }
     }
