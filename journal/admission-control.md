@@ -59,6 +59,7 @@ chosen, because it also costs that throughput wherever refusing is futile. Only 
 - **A fixed delay of 50 ms as the signal while refusing.** Refusals made the loop's iteration shorter than that while the pool was still full, so the limit rose too early. The model showed it. Refusals now count as waiting statements.
 - **Lowering the capacity after any sample without a refusal.** Each garbage collection lowered it further. It now takes a second of such samples.
 - **Trusting the first measurement.** A closed loop of 4,000 connections reached the limit while the code was cold, and stayed at 13,500 writes/s of 27,000. Refusals that end no backlog within 10 s now pause for 4 to 10 s, which measures again. A limit of 6 s was too short for a queue that was draining. The cold runs above had that limit.
+  With 10 s throughout, the cold run at five times completed only 69% of the capacity, so the time counts double while refusals are fewer than admissions.
 
 ## Bulk statements
 

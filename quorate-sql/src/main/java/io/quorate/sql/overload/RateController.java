@@ -25,7 +25,7 @@ final class RateController {
     /** The limit is removed after this time without a refusal or a backlog. */
     private static final long RELEASE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /** If refusals have not ended a backlog within this time, they pause, and the capacity is measured again. */
+    /** If refusals have not ended a backlog within this time, or half of it if they are costly, they pause, and the capacity is measured again. */
     private static final long MAX_INEFFECTIVE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private static final long MEASUREMENT_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -76,7 +76,9 @@ final class RateController {
         boolean hasRefused = sample.refusedCount() > 0;
         unusedNanos = hasBacklog || hasRefused ? 0 : unusedNanos + sample.durationNanos();
         unreachedNanos = hasBacklog && !hasRefused ? unreachedNanos + sample.durationNanos() : 0;
-        ineffectiveNanos = detector.isBacklogOngoing() ? ineffectiveNanos + sample.durationNanos() : 0;
+        // Refusals that do not even outnumber the admissions are costly, and cannot end a large overload.
+        int costFactor = sample.refusedCount() < sample.admittedCount() ? 2 : 1;
+        ineffectiveNanos = detector.isBacklogOngoing() ? ineffectiveNanos + costFactor * sample.durationNanos() : 0;
         if (unusedNanos >= RELEASE_NANOS) {
             limit = UNLIMITED;
         } else if (ineffectiveNanos >= MAX_INEFFECTIVE_NANOS) {
