@@ -47,3 +47,20 @@ summarizes those entries into small objects, because decoding them later would n
 
 Changed tests: `StoreTest.refusesNewerFormats` uses payload format 4, because 3 now exists. `BinlogBenchmark` shares its writers with `ArchiveBenchmark`.
 
+## Measurements
+
+`ArchiveBenchmark` with `-DwarmUpSeconds=15 -Dseconds=6`: one run on a quiet 32-core machine, of the code of ede20625, with a directory on the nodes' disk.
+
+| Writes/s | Largest lag | Write p99 with the archive; without | Replay | Load of the table |
+|---|---|---|---|---|
+| 30,013 | **5.8 s**, against a goal of 5 | 5.1 ms; 3.8 | 312,000 entries/s, of 616,065 | 63,000 rows/s |
+
+I had assumed that writing a segment costs a few milliseconds. Two things made it slow; the times are for one object of 8 MiB, on a loaded machine.
+
+| Code | Time | Cause of the gain |
+|---|---|---|
+| As timed above | 510 to 930 ms | |
+| One sync for each file (61d567a6) | 130 to 170 ms | `Files.write` with `SYNC` had waited for the disk after each 8 KiB. |
+| Encryption in updates of 1 KiB (095357c9) | 24 to 48 ms | HotSpot uses the AES-GCM intrinsics only in hot methods. A warm-up with 20,000 messages of 256 bytes did not help. |
+
+The lag at that load has not been timed since; at 3,000 writes/s it was 2.2 s even before. Nor has the main job been run with an archive.
