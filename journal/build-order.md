@@ -49,6 +49,18 @@ The order needs no replicated state, unlike in the plan: only the primary acts o
 
 A primary that postpones only its merge phase was not built. Without a switchover it must run that phase under the same load later.
 
+## Measured
+
+One run each, so they show no difference in rate. The first two had 3 million rows, peak load and faults on one quiet machine, with experimental pacing and compiler options.
+
+| | Rows/s | Write p99 before → during, ms | Apply lag p99, ms | |
+|---|---|---|---|---|
+| `all_nodes` | 124,000 | 10.1 → 14.2 | 11 | The two restarted nodes were ready 3 to 4 s after the others. |
+| `replicas_first` | 128,000 | 11.5 → 34 | 11 | The disk was throttled, which explains the latency. |
+| `replicas_first`; 1.1 million rows, a tenth of the writes, no faults, a **loaded machine** | 150,000 | p99.9 of 1,459 | | The switchover took 51 ms, and 600 clients reconnected. The former primary had the new layout 1.4 s after the others. |
+
+`early_switchover` ran only in the simulator. No order was compared on separate machines.
+
 ## Tests
 
 `BuildOrderScenarioTest` runs each order in the simulator, and the random runs use all three. `CutOverDeciderTest` asserted that a replica without lag gets 5%;

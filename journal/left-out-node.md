@@ -54,7 +54,7 @@ In [run F](time-breakdown.md) a replica finished its build 6.4 s after the cut-o
 - **Stale reads took the cores.** Worker threads, which serve reads that lookups cannot, used 2 cores on that node, and the merge at nice 10 got 0.5.
 
 Reads see the same state whether apply is blocked or stages, and a replay needs no reads. So apply now stays blocked while the build is expected to end within 30 s of the cut-over.
-That decision is first taken after 3 s, because the estimate restarts when pacing ends.
+That decision is first taken after 3 s, because the estimate restarts when pacing ends. The gain has not been measured on a cold node.
 
 A longer absence still pays for the merge. The reads could be avoided by looking each key up among the staged writes, so that the checksum covers only those. That
 gives up the comparison with the built entries, and was not built.

@@ -44,7 +44,9 @@ which removes the first two steps.
 - **The cost:** if the primary's own build fails verification during the hold, the cut-over is committed anyway, and the primary steps down like a left-out node.
 - **Rejected:** releasing the writes when the entry is appended. Statements would need the new layout's keyspaces and caches before apply has published them.
 
-Commit 16dd2063 has the trace, and a switch between the two ways.
+Commit 16dd2063 has the trace, and a switch between the two ways. At peak load on one machine, with a million rows and **one run each**, the gap was 21.7 ms with the check and 11.9 ms without.
+The first run waited 11 ms for its earlier writers, which other runs did not, and gaps with the check have ranged from 9 to 26 ms there. So the gain is not established; separate machines were not measured.
+Without the check, the release waited 3.5 ms for an event loop to end the earlier writers.
 
 ## Grace period
 
