@@ -77,6 +77,7 @@ Each file records one design decision: the problem, the options with their figur
 - [Replicated events](replicated-events.md)
 - [Replication protocol](replication-protocol.md)
 - [The CPU time of a SQL request](request-cost.md)
+- [What restarted nodes cost a bare majority](restart-cost.md)
 - [What a restarted node waits for before its build continues](restarted-builds.md)
 - [Snapshots that resume](resumable-snapshots.md)
 - [Nodes that return during a long copy](returning-nodes.md)
@@ -105,6 +106,7 @@ Each file records one design decision: the problem, the options with their figur
 - [Reading and writing table files in Java](table-files.md)
 - [Table locks, metadata changes and switchovers](table-locks.md)
 - [Repairing a damaged table file](table-repair.md)
+- [Processor sets and priorities for request threads](thread-placement.md)
 - [Where the time of the main job goes](time-breakdown.md)
 - [Timings after release 0.2.0](timings.md)
 - [Decisions without message text](typed-migration-reports.md)

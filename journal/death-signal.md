@@ -40,4 +40,5 @@ and because scripts take the only child for the build worker.
 The separate connections were designed further, and dropped. A proxy that closes idle connections looks like a death to all replicas at once, so they would still have to wait out a heartbeat interval: 70 ms instead of 10.
 
 `bench failover --variant kill` with 200,000 cached rows and 3,000 writes/s, on a loaded machine, had gaps of 98, 70 and 71 ms without the holder, and 48, 50 and 88 ms with it.
-Every thread of the node must still be scheduled once before the sockets close.
+In the main job on a quiet machine, single runs had gaps of 85 to 173 ms without it, and 64, 72 and 57 ms with it; the last two were cold.
+Every thread of the node must still be scheduled once before the sockets close. On five saturated cores, one of four kills was detected only by the timeout.

@@ -81,6 +81,31 @@ the protocol's replies to writes. That needs a scratch group on real sockets, wh
 
 Two guesses were wrong. The restarted nodes were the first to be ready, not the last, so their pacing was left alone. And the last one was the new primary, 18 s after the three replicas.
 
+## The cap of 41,000 writes/s was probably not the node's
+
+In that run a write spent 13 ms in the node, which allows 92,000 a second on 1,200 connections. The machines' user-space tunnel handles each packet on one thread, which 30,000 requests/s keep 70% busy.
+A router on the writer's machine sends few packets, and needs no new handshakes. One run with it (`435f1df0`) reached 47,800 writes/s and was normal 5 to 6 s after the kill. The new primary had 2.5 idle cores in the first 4 s,
+but one of the three voters lost 2.3 cores to its host, and its disk took 3.5 ms a request. Reads had a backlog throughout that run. **The target of 2 s is not met on separate machines.**
+
+Larger batches under a backlog were not built: 3 ms instead of 1 would save the primary [a quarter of a core](commit-path.md#batch-interval), and add 2 ms to each connection's cycle of 29.
+
+## Thousands of logins
+
+With 5,000 TLS clients, no write completed for 4 s. Every handshake advanced by one step in each pass of its event loop, so all of them ended last. No function is to blame: BoringSSL and the kernel each took a quarter of the loops' time,
+and most of the Java code was not yet optimized. `LoginQueue` now delays the greeting while 16 logins of a loop are in progress. One counts for at most 20 ms, so silent clients cannot hold the slots.
+
+Two kills each, at 4,000 writes/s, on a **loaded machine**:
+
+| Logins in progress | Write gap with three nodes on four cores, ms | With five on five, ms | Seconds below 90% of the load, or with a p99 over 200 ms |
+|---|---|---|---|
+| All | 3,048; 3,782 | 4,341; 4,007 | 9; 6 |
+| 32 | 760; 783 | | |
+| **16** | | 1,477; 1,080 | 10; 6 |
+| 4 | 762; 1,134 | | |
+
+The gap is shorter, and **the recovery is not**: the logins take the same processor time, which the writes lack. With 4 the writes caught up a little sooner, and the logins took several times as long.
+Delaying the TLS handshake instead of the greeting would need no timeout, but a buffer for the client's first message. Through a router the gap was 0.7 to 1.0 s either way.
+
 ## Two limits that seemed miscounted
 
 The accounting is right in both, and was not changed. These explanations come from the code; the logs of the two runs were not kept.

@@ -140,8 +140,10 @@ public final class JvmOptions {
     private static List<String> listStandardNodeOptions(NodeMemory memory) {
         List<String> options = new ArrayList<>(STANDARD_NODE);
         options.addAll(QUICK_COMPILATION);
-        options.addAll(
-                List.of("-Xmx" + (memory.getHeapBytes() >> 20) + "m", "-Xms" + (memory.getInitialHeapBytes() >> 20) + "m", "-Xmn" + (memory.getYoungGenerationBytes() >> 20) + "m"));
+        options.addAll(List.of(
+                "-Xmx" + (memory.getHeapBytes() >> 20) + "m",
+                "-Xms" + (memory.getInitialHeapBytes() >> 20) + "m",
+                "-Xmn" + (memory.getYoungGenerationBytes() >> 20) + "m"));
         return options;
     }
 
