@@ -162,6 +162,9 @@ public final class MigrationRun {
         plan.injectInitialFaults(target);
         usage.startSampling(tasks);
         group.findAdmin().ifPresent(admin -> writePhases.startSampling(admin, tasks));
+        // It polls during the warm-up and the baseline too, so that its cost and first calls are not the migration's.
+        tasks.start(
+                "progress", () -> ProgressLog.logProgress(group, traffic, settings.log(), tasks, this::recordReport));
         settings.waitForWarmUp(traffic);
         afterWarmUp.run();
         long baselineNanos = Timing.getNanos();
@@ -169,9 +172,6 @@ public final class MigrationRun {
         long submitNanos = Timing.getNanos();
         if (!deadline.isExpired()) {
             submitMigration(target, tasks, submitNanos);
-            tasks.start(
-                    "progress",
-                    () -> ProgressLog.logProgress(group, traffic, settings.log(), tasks, this::recordReport));
             plan.scheduleFaults(target, tasks, () -> getEndNanos() != Timing.NEVER);
         }
         boolean hasEnded = waitForMigration();

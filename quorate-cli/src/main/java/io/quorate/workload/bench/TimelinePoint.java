@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
  * The load in one interval, for plots. Rates count the requests that completed in it, latencies those scheduled in it.
  *
  * @param seconds the start of the interval, from the start of the migration or measurement
+ * @param generatorSendDelayP99Ms the part of the writes' latency that the load generator added before it sent them
  */
 public record TimelinePoint(
         double seconds,
@@ -23,7 +24,8 @@ public record TimelinePoint(
         double writeP99Ms,
         double writeMaxMs,
         double readP99Ms,
-        double applyLagP99Ms) {
+        double applyLagP99Ms,
+        double generatorSendDelayP99Ms) {
     private static final int INTERVALS_PER_SECOND = 4;
     private static final Duration INTERVAL = Duration.ofSeconds(1).dividedBy(INTERVALS_PER_SECOND);
 
@@ -45,7 +47,8 @@ public record TimelinePoint(
                             writes.p99Ms(),
                             writes.maxMs(),
                             traffic.reads().summarize(interval).p99Ms(),
-                            monitor.computeApplyLagP99Millis(interval));
+                            monitor.computeApplyLagP99Millis(interval),
+                            traffic.writes().computeSendDelayP99Millis(interval));
                 })
                 .toList();
     }
