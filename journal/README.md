@@ -108,6 +108,7 @@ Each file records one design decision: the problem, the options with their figur
 - [Repairing a damaged table file](table-repair.md)
 - [Processor sets and priorities for request threads](thread-placement.md)
 - [Where the time of the main job goes](time-breakdown.md)
+- [The build's process and the threads' processors, on separate machines](worker-and-placement.md)
 - [Timings after release 0.2.0](timings.md)
 - [Decisions without message text](typed-migration-reports.md)
 - [The unique-key filter beyond 125 million keys](unique-key-filter.md)

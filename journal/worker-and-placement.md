@@ -12,13 +12,28 @@ Method as in [time-breakdown.md](time-breakdown.md): 32 million rows, 2 GiB, pea
 |---|---|---|---|
 | `119e7740`; build in the node, no faults | 165,753 | 2,546 → 5,931 | The bulk load left 10 GB of pending compactions, which took two of the primary's cores. Three replicas' disks took 8 to 26 ms for a read at times. A majority was ready at 119 s, the primary at 193. |
 | `d8f94ba0`; worker, faults, trap limits of 0 | 231,497 | 550 → unanswered | The hosts withheld 25% of the writer's machine and 44% of one reader's, which could not offer its share. Writes never recovered from the failover. |
+| `435f1df0`; faults, a router on each client machine | 138,657 | 30 → 607 | Writes recovered from the failover in 3 to 5 s. The routers sent all reads to the two replicas of their zones, which saturated, while a third had none. One of the two had fsyncs of seconds. |
+| `2e652a7b`; faults, only the writes through a router | 122,438 | 184 → 14,663 | The host withheld 3 to 3.8 cores of one of the last three voters. The new primary held 20,000 to 30,000 writes/s for 200 s, and spent 1.4 cores on background work, 0.85 of it on compactions. Gap at the kill: 157 ms. |
+| `46084d95` with that change; **16 million rows,** faults, trap limits of 0 | 176,490 | 2,668 → 123 | The hosts withheld 32 and 40% of the readers' machines, which fell behind. The fastest replica built 578,000 rows/s. Gap at the kill: 151 ms, and the backlog was gone in 2 s. |
 
-In the second run the placement of the request threads changed every 5 s before the migration, so that the hosts' noise met each alike. Four periods each; medians of the quarter-seconds:
+Machines whose host had withheld most, or whose disk had stalled, were replaced between runs, five in all. That did not help: a busy loop loses little to the host, and a load with many wake-ups loses much, at changing times.
 
-| Placement | Write p50; p99, ms | Loops waiting for a processor, cores |
+## Findings
+
+- **A router on the writers' machine is what lets writes recover.** Direct clients send a packet for each request, through one tunnel thread, and repeat 1,200 TLS handshakes.
+- **Routers must spill reads to other zones.** They now do (`38664d04`); that has not run on separate machines.
+- **The benchmark must wait for the bulk load's compactions.** It now does; that took 22 to 66 s.
+- **Compactions cost a node about three times its build** late in a migration: 0.8 to 0.9 cores, also on nodes that are ready and wait.
+- Two reader machines are too few on these hosts. The worker's question is still unanswered.
+
+In the second and fifth runs the placement of the request threads changed every 5 s before the migration, so that the hosts' noise met each alike. Four periods each; medians of the quarter-seconds' write p50 and p99, in ms:
+
+| Placement | Second run | Fifth run |
 |---|---|---|
-| None | 18.8; 38.2 | 0.31 |
-| Disjoint sets for the loops, apply and replication | 14.6; 29.1 | 0.36 |
-| The same, with one set for apply and replication | 13.3; 29.3 | 0.26 |
-| One processor each | 27.0; 59.2 | 0.19 |
-| One processor each, and all other threads on the rest | 14.9; 25.7 | 0.16 |
+| None | 18.8; 38.2 | 14.2; 34.7 |
+| Disjoint sets for the loops, apply and replication | 14.6; 29.1 | |
+| The same, with one set for apply and replication | 13.3; 29.3 | 11.5; 24.3 |
+| One processor each | 27.0; 59.2 | |
+| One processor each, and all other threads on the rest | 14.9; 25.7 | 13.1; 27.8 |
+| That, with nice -10 for replication, the log and the collector | | 12.2; 24.0 |
+| Only that priority | | 12.1; 27.2 |
