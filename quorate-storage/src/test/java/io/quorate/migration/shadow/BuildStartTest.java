@@ -1,5 +1,7 @@
 package io.quorate.migration.shadow;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.base.Deadline;
@@ -15,27 +17,27 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 
-/** Checks that the start of a build leaves its bulk work to the worker process. */
+/** Checks that the start of a build reads table files, and no RocksDB iterator, if it has a worker or is under load. */
 class BuildStartTest {
     private static final long ROWS_KEYSPACE_ID = 100;
 
     /** Lets a build that does not wait for its initial flush prepare a task. The expected result holds for any value. */
     private static final Duration FLUSH_DELAY = Duration.ofMillis(500);
 
-    /** Claims to have a worker, and records the inputs of the scan. */
+    /** Records the inputs of the scan. */
     private static final class RecordingTaskRunner implements TaskRunner {
         final Queue<TaskInput> scanInputs = new ConcurrentLinkedQueue<>();
+        volatile boolean hasWorker;
         volatile boolean isWorkerRequested;
 
         @Override
         public boolean canUseWorker(long tableBytes) {
             isWorkerRequested = true;
-            return true;
+            return hasWorker;
         }
 
         @Override
@@ -48,9 +50,16 @@ class BuildStartTest {
         }
     }
 
-    @Test
-    void scansTableFilesAlthoughSourceHasUnflushedDeletions(@TempDir Path directory) throws RocksDBException {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void scansTableFilesAlthoughSourceHasUnflushedDeletions(boolean hasWorker, @TempDir Path directory) throws RocksDBException {
         RecordingTaskRunner runner = new RecordingTaskRunner();
+        runner.hasWorker = hasWorker;
+        Pacer pacer = new Pacer(2);
+        if (!hasWorker) {
+            pacer.recordAppliedEntries(1000, System.nanoTime() + Duration.ofHours(1).toNanos());
+        }
+        BuildLimits limits = new BuildLimits(16 << 10, 64 << 20, 8 << 20, 2048, 512, 1000, 10_000, Long.MAX_VALUE);
         try (BuildScenario scenario = new BuildScenario(
                 directory, new Random(1), ScaleTable.createTable(), BuildStartTest::replaceKeyspaces, false)) {
             TestNode node = scenario.node;
@@ -64,7 +73,7 @@ class BuildStartTest {
                         .getRocksDb();
                 rocksDb.pauseBackgroundWork();
                 try {
-                    node.openBuilder(scenario.plan, BuildLimits.createDefault(2), new Throttle(new Pacer(2)), () -> {});
+                    node.openBuilder(scenario.plan, limits, new Throttle(pacer), () -> {});
                     scenario.waitUntil(() -> runner.isWorkerRequested);
                     Deadline flushDeadline = Deadline.after(FLUSH_DELAY);
                     scenario.waitUntil(() -> flushDeadline.isExpired() || !runner.scanInputs.isEmpty());
