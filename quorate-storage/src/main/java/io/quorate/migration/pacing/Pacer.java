@@ -185,7 +185,7 @@ public final class Pacer {
      * Charges {@code workNanos} of processor time to the budget, and returns the nanoseconds for which the work must wait.
      * A negative value refunds time. A build calls it continually, which keeps its latencies out of the baselines.
      */
-    synchronized long chargeWork(long workNanos, long nowNanos) {
+    public synchronized long chargeWork(long workNanos, long nowNanos) {
         long pauseNanos = baselinePauses.pollRemainingNanos(nowNanos);
         if (pauseNanos > 0) {
             return pauseNanos;

@@ -1,10 +1,9 @@
 package io.quorate.migration.shadow;
 
-import java.util.concurrent.ThreadLocalRandom;
-import io.quorate.migration.pacing.Throttle;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.quorate.base.Deadline;
+import io.quorate.migration.pacing.Throttle;
 import io.quorate.migration.shadow.ShadowLayout.Part;
 import io.quorate.migration.shadow.ShadowProgress.Phase;
 import io.quorate.platform.Directories;
@@ -15,6 +14,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 
 /** Takes a build through its passes on the calling thread, from where its manifest ends (journal/range-pipeline.md). */
@@ -88,7 +88,8 @@ final class BuildPipeline {
     private void waitForStart(CompletableFuture<Boolean> stateFlush) {
         Throttle throttle = environment.throttle();
         long tableBytes = context.keyspaces().source().estimateBytes();
-        boolean isSpread = throttle.isPaced() && tableBytes >= MIN_SPREAD_TASK_COUNT * context.limits().minTaskBytes();
+        boolean isSpread = throttle.isPaced()
+                && tableBytes >= MIN_SPREAD_TASK_COUNT * context.limits().minTaskBytes();
         if (isSpread && context.work().getTaskCount() == 0) {
             throttle.sleep(ThreadLocalRandom.current().nextLong(MAX_START_DELAY_NANOS));
         }

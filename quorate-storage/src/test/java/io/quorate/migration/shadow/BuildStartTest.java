@@ -1,7 +1,5 @@
 package io.quorate.migration.shadow;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.base.Deadline;
@@ -18,6 +16,8 @@ import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 
@@ -52,12 +52,14 @@ class BuildStartTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void scansTableFilesAlthoughSourceHasUnflushedDeletions(boolean hasWorker, @TempDir Path directory) throws RocksDBException {
+    void scansTableFilesAlthoughSourceHasUnflushedDeletions(boolean hasWorker, @TempDir Path directory)
+            throws RocksDBException {
         RecordingTaskRunner runner = new RecordingTaskRunner();
         runner.hasWorker = hasWorker;
         Pacer pacer = new Pacer(2);
         if (!hasWorker) {
-            pacer.recordAppliedEntries(1000, System.nanoTime() + Duration.ofHours(1).toNanos());
+            pacer.recordAppliedEntries(
+                    1000, System.nanoTime() + Duration.ofHours(1).toNanos());
         }
         BuildLimits limits = new BuildLimits(16 << 10, 64 << 20, 8 << 20, 2048, 512, 1000, 10_000, Long.MAX_VALUE);
         try (BuildScenario scenario = new BuildScenario(
