@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** The JVM options of the server processes. {@link LocalCluster} and {@code bin/quorate} both apply them. */
 public final class JvmOptions {
@@ -48,8 +49,15 @@ public final class JvmOptions {
             "-XX:CICompilerCount=3",
             "-XX:Tier3DelayOn=1",
             "-XX:Tier3DelayOff=1",
-            "-XX:+UseTransparentHugePages",
-            // With less speculation, a promotion discards less compiled code (journal/failover-tail.md).
+            "-XX:+UseTransparentHugePages");
+
+    /**
+     * A failover or a migration takes branches that have never run, and would discard the hot code while a backlog forms.
+     * Without that speculation, SQL takes about 13% more processor time and a router 9% (journal/restart-cost.md).
+     */
+    private static final List<String> NO_SPECULATION = List.of(
+            "-XX:PerMethodTrapLimit=0",
+            "-XX:PerBytecodeTrapLimit=0",
             "-XX:TypeProfileLevel=0",
             "-XX:-ProfileExceptionHandlers");
 
@@ -140,6 +148,7 @@ public final class JvmOptions {
     private static List<String> listStandardNodeOptions(NodeMemory memory) {
         List<String> options = new ArrayList<>(STANDARD_NODE);
         options.addAll(QUICK_COMPILATION);
+        options.addAll(NO_SPECULATION);
         options.addAll(List.of(
                 "-Xmx" + (memory.getHeapBytes() >> 20) + "m",
                 "-Xms" + (memory.getInitialHeapBytes() >> 20) + "m",
@@ -162,7 +171,8 @@ public final class JvmOptions {
                         profile == MemoryProfile.SMALL
                                 ? SMALL_NODE
                                 : listStandardNodeOptions(NodeMemory.forNode(node, cluster));
-                    case RouterConfig _ -> ROUTER;
+                    case RouterConfig _ ->
+                        Stream.concat(ROUTER.stream(), NO_SPECULATION.stream()).toList();
                     case CoordinatorConfig _ -> COORDINATOR;
                 });
         Arrays.stream(System.getenv().getOrDefault(OVERRIDE_VARIABLE, "").split("\\s+"))
