@@ -7,6 +7,13 @@ import java.util.OptionalInt;
 
 /** Describes the block device that stores a file, from Linux's sysfs. */
 public final class BlockDevices {
+    /** Whether a file system has a journal. Without one, a sync writes changed metadata in place. */
+    public enum Journal {
+        PRESENT,
+        ABSENT,
+        UNKNOWN
+    }
+
     private BlockDevices() {}
 
     /** The result does not exist if the file system has no device of its own. */
@@ -16,16 +23,18 @@ public final class BlockDevices {
         return Path.of("/sys/dev/block", (device >> 8 & 0xfff) + ":" + ((device & 0xff) | (device >> 12 & 0xfff00)));
     }
 
-    /** Returns true only for ext4 without a journal, where a sync writes changed metadata in place. */
-    public static boolean lacksJournal(Path file) {
+    /** Recognizes ext4, with or without a journal, and XFS, which always has one. */
+    public static Journal detectJournal(Path file) {
         try {
             String deviceName =
                     String.valueOf(resolveSysfsDirectory(file).toRealPath().getFileName());
-            return Files.readString(Path.of("/sys/fs/ext4", deviceName, "journal_task"))
-                    .strip()
-                    .equals("<none>");
+            if (Files.exists(Path.of("/sys/fs/xfs", deviceName))) {
+                return Journal.PRESENT;
+            }
+            String task = Files.readString(Path.of("/sys/fs/ext4", deviceName, "journal_task"));
+            return task.strip().equals("<none>") ? Journal.ABSENT : Journal.PRESENT;
         } catch (IOException | UnsupportedOperationException _) {
-            return false;
+            return Journal.UNKNOWN;
         }
     }
 

@@ -1,6 +1,5 @@
 package io.quorate.log;
 
-import io.quorate.platform.BlockDevices;
 import io.quorate.replication.EntryKind;
 import io.quorate.replication.LogEntry;
 import java.io.Closeable;
@@ -43,7 +42,7 @@ final class SegmentChain implements Closeable {
         this.opener = opener;
         this.segmentBytes = segmentBytes;
         this.spaceWaiter = spaceWaiter;
-        pool = new SegmentPool(opener, directory, segmentBytes, BlockDevices.lacksJournal(directory));
+        pool = new SegmentPool(opener, directory, segmentBytes, SegmentAllocation.selectForDirectory(directory));
         segments = List.copyOf(scan.getSegments());
         controlEntries = new ArrayList<>(scan.getControlEntries());
         highestSequence = scan.getHighestSequence();

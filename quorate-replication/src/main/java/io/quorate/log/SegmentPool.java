@@ -40,7 +40,7 @@ final class SegmentPool implements AutoCloseable {
     private final FileOpener opener;
     private final Path directory;
     private final int segmentBytes;
-    private final boolean isMetadataCheap;
+    private final SegmentAllocation allocation;
     private final BlockingQueue<Path> freeFiles = new ArrayBlockingQueue<>(MAX_FREE_FILE_COUNT);
     private final ExecutorService executor = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("log-prewriter").daemon().factory());
@@ -52,12 +52,8 @@ final class SegmentPool implements AutoCloseable {
     /** Confined to the thread that takes files. */
     private long lastTakeNanos = System.nanoTime();
 
-    /**
-     * @param isMetadataCheap whether a sync that changes metadata needs just one more small write. That costs less than
-     *     the zeros, which double the bytes of a retained log (journal/build-pacing.md).
-     */
-    SegmentPool(FileOpener opener, Path directory, int segmentBytes, boolean isMetadataCheap) {
-        this.isMetadataCheap = isMetadataCheap;
+    SegmentPool(FileOpener opener, Path directory, int segmentBytes, SegmentAllocation allocation) {
+        this.allocation = allocation;
         this.opener = opener;
         this.directory = directory;
         this.segmentBytes = segmentBytes;
@@ -84,7 +80,7 @@ final class SegmentPool implements AutoCloseable {
         return emptyFile;
     }
 
-    /** While the log writes much in each sync, as in a bulk load, new files are only allocated. */
+    /** While the log writes much in each sync, as in a bulk load, new files may be only allocated. */
     void setBytesPerSync(long byteCount) {
         areSyncsLarge = byteCount >= BULK_SYNC_BYTES;
     }
@@ -116,7 +112,7 @@ final class SegmentPool implements AutoCloseable {
         }
         Path path = generatePath();
         try (FileChannel channel = openNewFile(path)) {
-            if (!(areSyncsLarge || isMetadataCheap) || !FileAllocation.tryAllocate(path, segmentBytes)) {
+            if (!allocation.appliesTo(areSyncsLarge) || !FileAllocation.tryAllocate(path, segmentBytes)) {
                 writeZeros(channel, durationNanos);
             }
             channel.force(true);
