@@ -42,6 +42,15 @@ class ShadowPlanTest {
             MODIFY amount DECIMAL(10,2) NOT NULL                 | NONE | false
             MODIFY code VARCHAR(24) COLLATE utf8mb4_0900_ai_ci   | NONE | false
             MODIFY id INT AUTO_INCREMENT                         | NONE | false
+            MODIFY code VARCHAR(24) CHARACTER SET latin1         | NONE | false
+            MODIFY code VARCHAR(20) COLLATE utf8mb4_bin          | NONE | false
+            MODIFY code CHAR(24) COLLATE utf8mb4_bin             | NONE | false
+            MODIFY day TIMESTAMP                                 | NONE | false
+            ADD UNIQUE KEY (code(4), day)                        | NONE | false
+            ADD n INT NOT NULL DEFAULT 0 UNIQUE                  | NONE | false
+            ADD due DATE NOT NULL                                | NONE | false
+            ADD n INT DEFAULT 0 CHECK (n > 0)                    | NONE | false
+            DROP PRIMARY KEY, ADD PRIMARY KEY (code)             | NONE | false
             ADD CHECK (amount > 0)                               | NONE | false
             ADD twice TINYINT AS (customer * 2) STORED           | NONE | false
             DROP PRIMARY KEY, ADD PRIMARY KEY (customer)         | NONE | false

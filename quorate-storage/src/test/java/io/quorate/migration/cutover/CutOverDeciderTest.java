@@ -99,6 +99,19 @@ class CutOverDeciderTest {
     }
 
     @Test
+    void endsTheWaitThroughALateReportWithTheGracePeriod() {
+        reportReady(0, "n1", "n2", "n3");
+        report("n4", Phase.VERIFY, Duration.ofMillis(300), 0, Duration.ZERO);
+        assertThat(decideAfter(0)).isEqualTo(new Decision.Wait("grace period for n4"));
+        assertThat(decideAfter(1700)).isEqualTo(new Decision.Wait("grace period for n4"));
+
+        expireReport("n4");
+
+        assertThat(decideAfter(299)).isEqualTo(new Decision.Wait("grace period for n4"));
+        assertThat(decideAfter(1)).isEqualTo(new Decision.Reconfirm(1));
+    }
+
+    @Test
     void endsGracePeriodOfNodeThatNeverFinishes() {
         reportReady(0, "n1", "n2", "n3");
         report("n4", Phase.VERIFY, Duration.ofMillis(300), 0, Duration.ZERO);
