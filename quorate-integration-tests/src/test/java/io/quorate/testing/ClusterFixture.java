@@ -94,7 +94,6 @@ public final class ClusterFixture
         return this;
     }
 
-    /** The options do not apply together with {@link #withDefects}. */
     public ClusterFixture withJvmOptions(String... options) {
         jvmOptions = List.of(options);
         return this;
@@ -296,12 +295,10 @@ public final class ClusterFixture
             Files.writeString(
                     config.file(), "binlog_retention_hours: " + binlogRetentionHours + "\n", StandardOpenOption.APPEND);
         }
-        cluster = LocalCluster.open(
-                directory,
-                defects.isEmpty()
-                        ? new LaunchOptions(
-                                true, false, LaunchOptions.forTemporaryCluster().classPath(), jvmOptions)
-                        : SeededDefect.createLaunchOptions(defects, directory));
+        LaunchOptions launchOptions = defects.isEmpty()
+                ? LaunchOptions.forTemporaryCluster()
+                : SeededDefect.createLaunchOptions(defects, directory);
+        cluster = LocalCluster.open(directory, launchOptions.withExtraJvmOptions(jvmOptions));
         Runtime.getRuntime().addShutdownHook(shutdownHook);
     }
 

@@ -2,6 +2,7 @@ package io.quorate.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorate.sql.api.Session;
 import io.quorate.sql.overload.AdmissionControl;
 import io.quorate.sql.overload.BulkQueue;
 import io.quorate.sql.overload.LoadShedder;
@@ -98,6 +99,21 @@ class OverloadTest extends EngineTestBase {
     }
 
     @Test
+    void refusesNothingWithFewSessionsWhateverTheirDelays() {
+        overloadAll();
+        third.updateSession(Session::close);
+        third.updateSession(Session::close);
+
+        recordBacklog(getControl().getWrites(), Duration.ofSeconds(1));
+        long refusedCount = getControl().getWrites().getRefusedCount();
+        recordBacklog(getControl().getWrites(), Duration.ofSeconds(60));
+        assertThat(getControl().getWrites().getRefusedCount()).isEqualTo(refusedCount);
+
+        engine.openSession();
+        overloadAll();
+    }
+
+    @Test
     void runsPointRequestsWhileBulkStatementsWaitForApply() {
         List<CompletableFuture<TestSession.Reply>> inserts = Stream.generate(this::startAcknowledgedBulkInsert)
                 .limit(BULK_PERMIT_COUNT)
@@ -153,16 +169,14 @@ class OverloadTest extends EngineTestBase {
 
     /** Reports a backlog until the shedders have limits, and uses up their admissions. */
     private void overload(LoadShedder... shedders) {
-        for (int count = 0; count < 200; count++) {
-            for (LoadShedder shedder : shedders) {
-                recordSample(shedder);
-            }
+        for (int count = 0; count < 200 && Stream.of(shedders).anyMatch(LoadShedder::tryAdmit); count++) {
             engine.advanceAdmissionClock(Duration.ofMillis(100));
+            Stream.of(shedders).forEach(OverloadTest::recordSample);
         }
-        for (LoadShedder shedder : shedders) {
-            recordSample(shedder);
-            assertThat(shedder.tryAdmit()).isFalse();
-        }
+        // This sample reports the first refusals.
+        engine.advanceAdmissionClock(Duration.ofMillis(100));
+        Stream.of(shedders).forEach(OverloadTest::recordSample);
+        assertThat(shedders).noneMatch(LoadShedder::tryAdmit);
     }
 
     private void recordBacklog(LoadShedder shedder, Duration duration) {

@@ -37,6 +37,9 @@ import org.jspecify.annotations.Nullable;
 public final class TestEngine implements DdlService, AutoCloseable {
     private static final int EVENT_LOOP_COUNT = 2;
 
+    /** Admission control refuses statements only if more sessions are open. */
+    private static final int MAX_CONCURRENCY = 2;
+
     private final Store store;
     private final TestLog log;
     private final SqlEngine engine;
@@ -57,7 +60,7 @@ public final class TestEngine implements DdlService, AutoCloseable {
                 log,
                 this,
                 () -> Optional.ofNullable(binaryLog),
-                new AdmissionControl(log, admissionNanos::get, _ -> {}));
+                new AdmissionControl(log, MAX_CONCURRENCY, admissionNanos::get, _ -> {}));
         CatalogChange creation = new CatalogChange.CreateDatabase(new DatabaseDefinition("test", Collation.DEFAULT));
         changeCatalog(1, new CatalogEntry(List.of(creation), List.of(), null)).join();
     }

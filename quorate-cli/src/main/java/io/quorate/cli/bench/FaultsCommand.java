@@ -92,6 +92,11 @@ final class FaultsCommand extends WorkloadCommand {
     private StopOptions stopOptions = new StopOptions();
 
     @Override
+    List<String> listJvmOptions() {
+        return FaultBench.NODE_OPTIONS;
+    }
+
+    @Override
     Report runWorkload() {
         FaultSettings settings = new FaultSettings(
                 requireAtLeast("--rows", rowCount, 1),

@@ -14,6 +14,7 @@ import io.quorate.workload.bench.BenchSettings;
 import io.quorate.workload.group.RunningGroup;
 import io.quorate.workload.group.TemporaryGroup;
 import java.nio.file.Path;
+import java.util.List;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -106,11 +107,16 @@ abstract class WorkloadCommand extends ClusterCommand {
                 nodeMemory,
                 throughRouter,
                 withCoordinator,
-                LaunchOptions.forTemporaryCluster().withLauncher(launcher),
+                LaunchOptions.forTemporaryCluster().withLauncher(launcher).withExtraJvmOptions(listJvmOptions()),
                 logDirectory));
         logProgress("the group is writable; to watch it: quorate status --watch --cluster "
                 + group.getCluster().getConfig().file());
         return group;
+    }
+
+    /** Returns additional options for the processes of a temporary group. */
+    List<String> listJvmOptions() {
+        return List.of();
     }
 
     final GroupConfig selectGroup(@Nullable String groupName) {

@@ -26,7 +26,7 @@ public final class ListWorkload implements AutoCloseable {
     private static final int MAX_AUDIT_INTERVAL_SECONDS = 10;
     private static final int REQUESTS_PER_CONNECTION_SECOND = 150;
 
-    /** More than a node lets wait without a refusal. */
+    /** More than a node with {@link FaultBench#NODE_OPTIONS} lets wait without a refusal. */
     private static final int OVERLOAD_CLIENT_COUNT = 1000;
 
     private static final Duration OVERLOAD_DURATION = Duration.ofSeconds(5);

@@ -35,6 +35,10 @@ public record LaunchOptions(
         return new LaunchOptions(faultInjection, detached, classPath, extraJvmOptions, newLauncher);
     }
 
+    public LaunchOptions withExtraJvmOptions(List<String> options) {
+        return new LaunchOptions(faultInjection, detached, classPath, options, launcher);
+    }
+
     /** Returns the command line that runs {@code quorate ARGUMENTS} in a new JVM. */
     public List<String> buildCommand(List<String> jvmOptions, List<String> arguments) {
         List<String> command = new ArrayList<>();

@@ -41,6 +41,9 @@ import org.slf4j.LoggerFactory;
 
 /** Runs the {@link HealthPolicy}: exchanges the reports, publishes the decisions and hands over. Thread-safe. */
 public final class HealthMonitor implements AutoCloseable {
+    /** If this system property is false, the node reports its delays to its peers, but never considers itself slow. */
+    public static final String DETECTION_PROPERTY = "quorate.slow.node.detection";
+
     private static final Logger LOG = LoggerFactory.getLogger(HealthMonitor.class);
     private static final Duration DECISION_INTERVAL = Duration.ofMillis(500);
     private static final Duration TICK_PERIOD = Duration.ofMillis(20);
@@ -64,6 +67,7 @@ public final class HealthMonitor implements AutoCloseable {
 
     private record ReceivedReport(HealthReport report, long receiveMillis) {}
 
+    private final boolean comparesWithPeers = !"false".equals(System.getProperty(DETECTION_PROPERTY));
     private final Dependencies node;
     private final Replica replica;
     private final Map<NodeId, ReceivedReport> reports = new ConcurrentHashMap<>();
@@ -103,7 +107,9 @@ public final class HealthMonitor implements AutoCloseable {
 
     private void runPolicy(HealthSample sample, SqlEngine engine) {
         reports.keySet().removeIf(sender -> replica.getMembership().findMember(sender) == null);
-        reports.forEach((sender, received) -> policy.recordReport(sender, received.report, received.receiveMillis));
+        if (comparesWithPeers) {
+            reports.forEach((sender, received) -> policy.recordReport(sender, received.report, received.receiveMillis));
+        }
         RoleState state = replica.getRoleState();
         Slowness previous = decision.getSlowness();
         HealthDecision next =

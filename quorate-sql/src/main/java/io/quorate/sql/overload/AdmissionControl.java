@@ -11,6 +11,15 @@ import java.util.function.LongSupplier;
 
 /** The admission control of one node. Reads and writes have separate limits, as they can wait for different resources. Thread-safe. */
 public final class AdmissionControl {
+    /** The system property that replaces {@link #DEFAULT_MAX_CONCURRENCY}. */
+    private static final String MAX_CONCURRENCY_PROPERTY = "quorate.overload.max.concurrency";
+
+    /**
+     * Up to this many clients that each wait for their reply are only slowed down, however fast they send. A node cannot
+     * tell such a bulk load from an application whose pool overflows (journal/admission-control.md).
+     */
+    static final int DEFAULT_MAX_CONCURRENCY = 2048;
+
     /** After a start or a promotion, a node has cold code and caches, and the backlog of the clients that waited for it. */
     private static final Duration WARM_UP_TIME = Duration.ofSeconds(15);
 
@@ -22,6 +31,9 @@ public final class AdmissionControl {
     private final LoadShedder writes;
     private final BulkQueue bulkQueue;
 
+    private final int maxConcurrency;
+
+    private int sessionCount;
     private long warmUpStartNanos;
     private long epoch;
     private long writableEpoch;
@@ -29,22 +41,33 @@ public final class AdmissionControl {
     public AdmissionControl(CommitService commits) {
         this(
                 commits,
+                Integer.getInteger(MAX_CONCURRENCY_PROPERTY, DEFAULT_MAX_CONCURRENCY),
                 System::nanoTime,
                 CompletableFuture.delayedExecutor(BULK_PERMIT_SECONDS, TimeUnit.SECONDS, Runnable::run));
     }
 
     /** {@code permitExpiry} runs each task when the permit of a bulk statement expires. */
-    public AdmissionControl(CommitService commits, LongSupplier nanoClock, Executor permitExpiry) {
+    public AdmissionControl(CommitService commits, int maxConcurrency, LongSupplier nanoClock, Executor permitExpiry) {
         bulkQueue = new BulkQueue(permitExpiry);
         this.commits = commits;
+        this.maxConcurrency = maxConcurrency;
         this.nanoClock = nanoClock;
         warmUpStartNanos = nanoClock.getAsLong();
-        reads = new LoadShedder(nanoClock, this::isWarmingUp);
-        writes = new LoadShedder(nanoClock, this::isWarmingUp);
+        reads = new LoadShedder(nanoClock, maxConcurrency, this::isSuspended);
+        writes = new LoadShedder(nanoClock, maxConcurrency, this::isSuspended);
+    }
+
+    public synchronized void recordSessionStart() {
+        sessionCount++;
+        observeEpoch();
+    }
+
+    public synchronized void recordSessionEnd() {
+        sessionCount--;
     }
 
     /** Restarts the warm-up time if the primary has changed since the last call. */
-    public synchronized void observeEpoch() {
+    private void observeEpoch() {
         long currentEpoch = commits.getCurrentEpoch();
         long currentWritableEpoch = commits.getWritableEpoch();
         if (currentEpoch != epoch || currentWritableEpoch != writableEpoch) {
@@ -54,9 +77,10 @@ public final class AdmissionControl {
         }
     }
 
-    private synchronized boolean isWarmingUp() {
+    /** The delays overstate the number of waiting statements, which the number of sessions bounds exactly. */
+    private synchronized boolean isSuspended() {
         observeEpoch();
-        return nanoClock.getAsLong() - warmUpStartNanos < WARM_UP_TIME.toNanos();
+        return sessionCount <= maxConcurrency || nanoClock.getAsLong() - warmUpStartNanos < WARM_UP_TIME.toNanos();
     }
 
     public static SqlException createRefusal() {

@@ -4,7 +4,7 @@ import java.util.concurrent.TimeUnit;
 
 /** Tells a backlog that persists from one that the node is draining. Not thread-safe. */
 final class BacklogDetector {
-    /** Up to this many clients that each wait for their reply are only slowed down, however fast they send. */
+    /** Fewer waiting statements are no backlog. */
     static final int MIN_CONCURRENCY = 512;
 
     private static final long MIN_QUEUE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);

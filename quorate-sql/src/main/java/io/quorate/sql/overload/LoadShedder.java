@@ -21,8 +21,8 @@ public final class LoadShedder {
     private static final long REPORT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private final LongSupplier nanoClock;
-    private final BooleanSupplier isWarmingUp;
-    private final RateController controller = new RateController();
+    private final BooleanSupplier isSuspended;
+    private final RateController controller;
     private final LongAdder admittedCount = new LongAdder();
     private final LongAdder refusedCount = new LongAdder();
     private final LongAdder completedCount = new LongAdder();
@@ -40,9 +40,11 @@ public final class LoadShedder {
     private long lastRefusalNanos;
     private long meanDelayNanos;
 
-    LoadShedder(LongSupplier nanoClock, BooleanSupplier isWarmingUp) {
+    /** Nothing is refused while {@code isSuspended}, or for a backlog of up to {@code maxConcurrency} statements. */
+    LoadShedder(LongSupplier nanoClock, int maxConcurrency, BooleanSupplier isSuspended) {
         this.nanoClock = nanoClock;
-        this.isWarmingUp = isWarmingUp;
+        this.isSuspended = isSuspended;
+        controller = new RateController(maxConcurrency);
         long nowNanos = nanoClock.getAsLong();
         sampleStartNanos = new AtomicLong(nowNanos);
         admittedUntilNanos = new AtomicLong(nowNanos);
@@ -102,7 +104,7 @@ public final class LoadShedder {
                 totalDelayNanos.sumThenReset(),
                 maxDelayNanos.getThenReset());
         meanDelayNanos = sample.getMeanDelayNanos();
-        nanosPerAdmission = (long) (1e9 / controller.updateLimit(sample, isWarmingUp.getAsBoolean()));
+        nanosPerAdmission = (long) (1e9 / controller.updateLimit(sample, isSuspended.getAsBoolean()));
     }
 
     public long getRefusedCount() {

@@ -19,7 +19,7 @@ final class RateController {
 
     private static final double MAX_INCREASE = 0.1;
 
-    /** The time constant of the smoothed throughput. */
+    /** The time constant of the smoothed throughput and concurrency. */
     private static final long SMOOTHING_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
     /** The limit is removed after this time without a refusal or a backlog. */
@@ -36,8 +36,10 @@ final class RateController {
     private static final long MAX_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private final BacklogDetector detector = new BacklogDetector();
+    private final int maxConcurrency;
     private double limit = UNLIMITED;
     private double throughput;
+    private double concurrency;
     private double capacity;
     private double increase;
     private long unusedNanos;
@@ -47,14 +49,19 @@ final class RateController {
     private long remainingPauseNanos;
     private boolean hasBacklog;
 
+    RateController(int maxConcurrency) {
+        this.maxConcurrency = maxConcurrency;
+    }
+
     boolean hasBacklog() {
         return hasBacklog;
     }
 
-    /** Returns the limit until the next sample. While {@code isWarmingUp}, the throughput is not the capacity. */
-    double updateLimit(LoadSample sample, boolean isWarmingUp) {
+    /** Returns the limit until the next sample. There is none while {@code isSuspended}. */
+    double updateLimit(LoadSample sample, boolean isSuspended) {
         double weight = (double) sample.durationNanos() / (sample.durationNanos() + SMOOTHING_NANOS);
         throughput += weight * (sample.getAdmittedPerSecond() - throughput);
+        concurrency += weight * (sample.getConcurrency() - concurrency);
         remainingPauseNanos = Math.max(0, remainingPauseNanos - sample.durationNanos());
         boolean isPersistent = detector.recordSample(sample);
         hasBacklog = detector.hasBacklog(sample);
@@ -62,11 +69,11 @@ final class RateController {
             nextPauseNanos = MIN_PAUSE_NANOS;
             remainingPauseNanos = 0;
         }
-        if (isWarmingUp || sample.durationNanos() >= RELEASE_NANOS) {
+        if (isSuspended || sample.durationNanos() >= RELEASE_NANOS) {
             limit = UNLIMITED;
         } else if (limit != UNLIMITED) {
             adjustLimit(sample);
-        } else if (isPersistent && remainingPauseNanos == 0) {
+        } else if (isPersistent && concurrency > maxConcurrency && remainingPauseNanos == 0) {
             adoptCapacity();
         }
         return limit;

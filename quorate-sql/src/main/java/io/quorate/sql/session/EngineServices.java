@@ -108,9 +108,10 @@ public final class EngineServices {
 
     public Session openSession(SessionOptions options) {
         transactions.observeEpoch();
-        admissionControl.observeEpoch();
         SqlSession session = new SqlSession(this, options);
-        sessions.put(options.connectionId(), session);
+        if (sessions.put(options.connectionId(), session) == null) {
+            admissionControl.recordSessionStart();
+        }
         return session;
     }
 

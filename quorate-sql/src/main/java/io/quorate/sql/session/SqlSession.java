@@ -539,7 +539,9 @@ final class SqlSession implements Session {
     @Override
     public void close() {
         closed = true;
-        services.sessions.remove(options.connectionId(), this);
+        if (services.sessions.remove(options.connectionId(), this)) {
+            services.admissionControl.recordSessionEnd();
+        }
         if (runner == null) {
             releaseResources();
         } else {

@@ -2,6 +2,7 @@ package io.quorate.sql.overload;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorate.testing.ExpectedFailure;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
@@ -27,7 +28,7 @@ class LoadShedderTest {
     private long nowMillis;
     private boolean isWarmingUp;
     private final LoadShedder shedder =
-            new LoadShedder(() -> TimeUnit.MILLISECONDS.toNanos(nowMillis), () -> isWarmingUp);
+            new LoadShedder(() -> TimeUnit.MILLISECONDS.toNanos(nowMillis), AdmissionControl.DEFAULT_MAX_CONCURRENCY, () -> isWarmingUp);
     private int connectionCount = 4000;
     private double speed = 1;
     private double refusalCost = 0.03;
@@ -53,6 +54,22 @@ class LoadShedderTest {
         assertThat(shedder.isRefusing()).isFalse();
     }
 
+    /** {@code refusalCost} is that of a direct connection, relative to a point write on a cold table. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 5})
+    void answersMostOfTheCapacityInTimeIfRefusalsAreCostly(int load) {
+        refusalCost = 0.22;
+        runLoad(0.5, 3000);
+        runLoad(load, 8000);
+
+        Result result = runLoad(load, 20_000);
+
+        assertThat(result.completedRate()).isGreaterThan(0.8);
+        ExpectedFailure.assertStillFails(
+                "bug-refusals-are-too-costly",
+                () -> assertThat(result.timelyRate()).isGreaterThan(0.8));
+    }
+
     @Test
     void keepsTheThroughputIfRefusalsAreCostlyAndRepeatedAtOnce() {
         refusalCost = 0.3;
@@ -73,9 +90,10 @@ class LoadShedderTest {
         assertThat(runLoad(load, 10_000).timelyRate()).isGreaterThan(0.8 * newSpeed);
     }
 
-    @Test
-    void refusesNothingFromAClosedLoopOfFewConnections() {
-        connectionCount = 500;
+    @ParameterizedTest
+    @ValueSource(ints = {500, 1200, 2000})
+    void refusesNothingFromAClosedLoopOfFewConnections(int loaderCount) {
+        connectionCount = loaderCount;
         runLoad(0.1, 1000);
         speed = 0.05;
 
