@@ -90,7 +90,7 @@ final class KeyLock {
         }
         if (holders.isEmpty()) {
             successor = null;
-            holders = List.of(transaction);
+            holders = transaction.soleHolder;
             exclusive = exclusiveRequest;
             return Acquisition.ACQUIRED;
         }

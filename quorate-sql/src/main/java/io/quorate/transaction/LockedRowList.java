@@ -13,11 +13,12 @@ import org.jspecify.annotations.Nullable;
 public final class LockedRowList extends AbstractList<LockedRow> {
     private static final int MAX_DECODED_ROW_COUNT = 1000;
 
-    private record EncodedRow(@Nullable KeyLock lock, byte[] image) {}
-
     private final RowCodec codec;
     private final List<LockedRow> decodedRows = new ArrayList<>();
-    private final List<EncodedRow> encodedRows = new ArrayList<>();
+
+    // The later rows, without an object for each.
+    private final List<@Nullable KeyLock> locks = new ArrayList<>();
+    private final List<byte[]> images = new ArrayList<>();
 
     public LockedRowList(TableLayout table) {
         codec = table.getRowCodec();
@@ -27,7 +28,7 @@ public final class LockedRowList extends AbstractList<LockedRow> {
     public boolean add(LockedRow row) {
         return decodedRows.size() < MAX_DECODED_ROW_COUNT
                 ? decodedRows.add(row)
-                : encodedRows.add(new EncodedRow(row.lock, row.getImage()));
+                : locks.add(row.lock) && images.add(row.getImage());
     }
 
     @Override
@@ -35,12 +36,12 @@ public final class LockedRowList extends AbstractList<LockedRow> {
         if (index < MAX_DECODED_ROW_COUNT) {
             return decodedRows.get(index);
         }
-        EncodedRow row = encodedRows.get(index - MAX_DECODED_ROW_COUNT);
-        return new LockedRow(row.lock(), row.image(), codec.decodeRow(row.image()));
+        byte[] image = images.get(index - MAX_DECODED_ROW_COUNT);
+        return new LockedRow(locks.get(index - MAX_DECODED_ROW_COUNT), image, codec.decodeRow(image));
     }
 
     @Override
     public int size() {
-        return decodedRows.size() + encodedRows.size();
+        return decodedRows.size() + images.size();
     }
 }

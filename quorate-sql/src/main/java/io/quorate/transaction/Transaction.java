@@ -38,13 +38,6 @@ public final class Transaction {
 
     static final String SIZE_ERROR = "Transaction is too large; change or lock fewer rows in each transaction";
 
-    /**
-     * @param rows null for the key of a secondary index
-     * @param insertion whether the key was absent and was locked only for this write
-     */
-    private record UndoRecord(
-            @Nullable UncommittedRows rows, KeyLock lock, byte @Nullable [] previousValue, boolean insertion) {}
-
     /** Follows the submitted entry. Its images stay pending until it is applied, also after an early reply. */
     private final class Commit implements CommitService.Callback {
         private final PendingCommit pending = new PendingCommit();
@@ -98,6 +91,9 @@ public final class Transaction {
             }
         }
     }
+
+    /** The holders of every key that only this transaction has locked. */
+    final List<Transaction> soleHolder = List.of(this);
 
     private final TransactionManager manager;
     private final LockOwner owner;
@@ -350,11 +346,8 @@ public final class Transaction {
         Set<KeyLock> insertedKeys = new HashSet<>();
         while (undoLog.size() > position) {
             UndoRecord record = undoLog.removeLast();
-            record.lock().uncommittedValue = record.previousValue();
-            if (record.rows() != null) {
-                record.rows().undoLastVersion();
-            }
-            if (record.insertion()) {
+            record.undoWrite();
+            if (record.isInsertion()) {
                 insertedKeys.add(record.lock());
             }
         }
@@ -558,15 +551,15 @@ public final class Transaction {
         memory.addBytes(bytes);
     }
 
-    /** {@code lockPosition} precedes the locks that were acquired for this write. */
+    /** {@code rows} is null for a secondary index. {@code lockPosition} precedes the locks that were acquired for this write. */
     void writeValue(@Nullable UncommittedRows rows, KeyLock lock, byte[] value, int lockPosition) {
         addMemory(WRITE_BYTES + value.length);
         boolean insertion =
                 lock.getValue().length == 0 && lock.uncommittedValue == null && locks.isLockedAfter(lockPosition, lock);
-        undoLog.add(new UndoRecord(rows, lock, lock.uncommittedValue, insertion));
+        undoLog.add(
+                rows == null
+                        ? new UndoRecord.IndexWrite(lock, lock.uncommittedValue, insertion)
+                        : rows.addVersion(lock, value, insertion));
         lock.uncommittedValue = value;
-        if (rows != null) {
-            rows.addVersion(lock, value);
-        }
     }
 }

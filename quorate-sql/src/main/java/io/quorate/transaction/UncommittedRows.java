@@ -32,19 +32,37 @@ final class UncommittedRows {
     private static final int MAX_SORTED_VERSIONS_PER_STEP = 64;
 
     /** The value of a row after one write. */
-    static final class Version {
+    final class Version implements UndoRecord {
         private final KeyLock lock;
         private final byte[] image;
         private final byte[] submittedImage;
         private final @Nullable Version previous;
+        private final boolean isInsertion;
         private boolean superseded;
         private boolean undone;
 
-        private Version(KeyLock lock, byte[] image) {
+        private Version(KeyLock lock, byte[] image, boolean isInsertion) {
+            this.isInsertion = isInsertion;
             this.lock = lock;
             this.image = image;
             submittedImage = Objects.requireNonNull(lock.submittedValue);
             previous = lock.uncommittedVersion;
+        }
+
+        @Override
+        public KeyLock lock() {
+            return lock;
+        }
+
+        @Override
+        public boolean isInsertion() {
+            return isInsertion;
+        }
+
+        @Override
+        public void undoWrite() {
+            lock.uncommittedValue = previous == null ? null : previous.image;
+            undoLastVersion();
         }
     }
 
@@ -80,16 +98,17 @@ final class UncommittedRows {
     private final List<Version> versions = new ArrayList<>();
     private final Map<Long, SortedIndex> indexesByKeyspace = new HashMap<>();
 
-    synchronized void addVersion(KeyLock lock, byte[] image) {
-        Version version = new Version(lock, image);
+    synchronized Version addVersion(KeyLock lock, byte[] image, boolean isInsertion) {
+        Version version = new Version(lock, image, isInsertion);
         if (version.previous != null) {
             version.previous.superseded = true;
         }
         lock.uncommittedVersion = version;
         versions.add(version);
+        return version;
     }
 
-    synchronized void undoLastVersion() {
+    private synchronized void undoLastVersion() {
         Version version = versions.removeLast();
         version.undone = true;
         version.lock.uncommittedVersion = version.previous;

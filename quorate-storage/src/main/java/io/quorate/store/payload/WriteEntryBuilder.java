@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 public final class WriteEntryBuilder {
     private static final int EXPECTED_HEADER_BYTES = 64;
 
+    /** A buffer that doubled up to the size of a large entry would leave up to four times that size in the old generation. */
+    private static final int CHUNK_BYTES = 64 << 10;
+
     /** {@code nextAutoIncrement} is 0 if the transaction does not raise the table's counter. */
     public record TableHeader(long tableId, long layoutVersion, long nextAutoIncrement) {
         void write(ByteWriter writer) {
@@ -45,6 +48,11 @@ public final class WriteEntryBuilder {
 
     private final List<TableHeader> tables = new ArrayList<>(1);
     private final ByteWriter rows = new ByteWriter(448);
+
+    /** The row changes that precede {@link #rows}. */
+    private final List<byte[]> chunks = new ArrayList<>();
+
+    private int chunkedBytes;
     private boolean hasAfterImage;
 
     /**
@@ -59,6 +67,11 @@ public final class WriteEntryBuilder {
 
     /** Adds an insertion, update or deletion. {@code before} must be the stored row at that point of the log. */
     public void addRowChange(byte @Nullable [] before, byte @Nullable [] after) {
+        if (rows.length() >= CHUNK_BYTES) {
+            chunks.add(rows.toByteArray());
+            chunkedBytes = Math.addExact(chunkedBytes, rows.length());
+            rows.reset();
+        }
         rows.writeVarInt(tables.size() - 1);
         new RowChange(before, after).write(rows);
         hasAfterImage |= after != null;
@@ -70,15 +83,20 @@ public final class WriteEntryBuilder {
     }
 
     public int getSizeBytes() {
-        return rows.length();
+        return chunkedBytes + rows.length();
     }
 
     public byte[] build(@Nullable SessionResult sessionResult) {
         ByteWriter writer = PayloadKind.WRITE.startPayload(EXPECTED_HEADER_BYTES);
         SessionResult.writeOptional(sessionResult, writer);
         writer.writeList(tables, table -> table.write(writer));
-        byte[] payload = Arrays.copyOf(writer.array(), writer.length() + rows.length());
-        System.arraycopy(rows.array(), 0, payload, writer.length(), rows.length());
+        byte[] payload = Arrays.copyOf(writer.array(), writer.length() + getSizeBytes());
+        int offset = writer.length();
+        for (byte[] chunk : chunks) {
+            System.arraycopy(chunk, 0, payload, offset, chunk.length);
+            offset += chunk.length;
+        }
+        System.arraycopy(rows.array(), 0, payload, offset, rows.length());
         return payload;
     }
 }
