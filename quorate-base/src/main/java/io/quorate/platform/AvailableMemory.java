@@ -18,20 +18,14 @@ public final class AvailableMemory {
 
     /** The names of the files and counters in one version of the memory controller. */
     private record Controller(
-            String mountPoint,
-            List<String> limitFiles,
-            String usageFile,
-            List<String> pageCacheCounters,
-            List<String> dirtyCounters) {}
+            List<String> limitFiles, String usageFile, List<String> pageCacheCounters, List<String> dirtyCounters) {}
 
     private static final Controller VERSION_1 = new Controller(
-            "sys/fs/cgroup/memory",
             List.of("memory.limit_in_bytes"),
             "memory.usage_in_bytes",
             List.of("total_active_file", "total_inactive_file"),
             List.of("total_dirty", "total_writeback"));
     private static final Controller VERSION_2 = new Controller(
-            "sys/fs/cgroup",
             List.of("memory.max", "memory.high"),
             "memory.current",
             List.of("active_file", "inactive_file"),
@@ -48,24 +42,10 @@ public final class AvailableMemory {
 
     AvailableMemory(Path root) {
         this.root = root;
-        for (String line : readLines(root.resolve("proc/self/cgroup"))) {
-            String[] fields = line.split(":", 3);
-            if (fields.length == 3 && fields[1].isEmpty()) {
-                addGroups(VERSION_2, fields[2]);
-            } else if (fields.length == 3 && List.of(fields[1].split(",", -1)).contains("memory")) {
-                addGroups(VERSION_1, fields[2]);
-            }
-        }
-    }
-
-    /** In a container, the mount point may be the process's own group, and the rest of the path does not exist. */
-    private void addGroups(Controller controller, String groupPath) {
-        Path mountPoint = root.resolve(controller.mountPoint());
-        for (Path directory = Path.of(mountPoint + groupPath).normalize();
-                directory != null && directory.startsWith(mountPoint);
-                directory = directory.getParent()) {
-            if (Files.exists(directory.resolve(controller.usageFile()))) {
-                groups.add(new Group(controller, directory));
+        for (ControlGroup group : ControlGroup.listGroups(root, "memory")) {
+            Controller controller = group.isVersion2() ? VERSION_2 : VERSION_1;
+            if (Files.exists(group.directory().resolve(controller.usageFile()))) {
+                groups.add(new Group(controller, group.directory()));
             }
         }
     }

@@ -15,8 +15,8 @@ public final class HostLoadSampler {
     private static final long MIN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final BigInteger ALL_PROCESSORS = BigInteger.valueOf(-1);
     private static final Pattern RECENT_PRESSURE = Pattern.compile("some avg10=([\\d.]+)");
-    private static final Pattern QUOTA_AND_PERIOD = Pattern.compile("(\\d+) (\\d+)");
 
+    private final ProcessorQuota processorQuota = new ProcessorQuota();
     private SpareTime previousTime = SpareTime.UNKNOWN;
     private long sampleNanos = System.nanoTime() - MIN_INTERVAL_NANOS;
     private @Nullable HostLoad load;
@@ -29,7 +29,7 @@ public final class HostLoadSampler {
             SpareTime time = SpareTime.parseStatistics(lines, ALL_PROCESSORS);
             double processorCount =
                     lines.stream().filter(line -> line.startsWith("cpu")).count() - 1.0;
-            double quota = Math.min(processorCount, readProcessorQuota());
+            double quota = Math.min(processorCount, processorQuota.readProcessorCount());
             load = time.totalTicks() == 0
                     ? null
                     : new HostLoad(
@@ -45,13 +45,6 @@ public final class HostLoadSampler {
     static double readPressure(String resource) {
         Matcher matcher = RECENT_PRESSURE.matcher(readOptionalFile("/proc/pressure/" + resource));
         return matcher.find() ? Double.parseDouble(matcher.group(1)) / 100 : 0;
-    }
-
-    static double readProcessorQuota() {
-        Matcher matcher = QUOTA_AND_PERIOD.matcher(readOptionalFile("/sys/fs/cgroup/cpu.max"));
-        return matcher.find()
-                ? Double.parseDouble(matcher.group(1)) / Double.parseDouble(matcher.group(2))
-                : Double.MAX_VALUE;
     }
 
     static String readOptionalFile(String path) {

@@ -22,6 +22,7 @@ public final class ProcessLoadSampler {
             long nanos, long processorNanos, SpareTime spareTime, long readCount, long readBytes, long writtenBytes) {}
 
     private final OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    private final ProcessorQuota quota = new ProcessorQuota();
     private Counters previous = readCounters();
 
     public Load sampleLoad() {
@@ -31,7 +32,7 @@ public final class ProcessLoadSampler {
         double nanos = (double) Math.max(1, end.nanos - start.nanos);
         double seconds = nanos / (double) TimeUnit.SECONDS.toNanos(1);
         double used = (double) Math.max(0, end.processorNanos - start.processorNanos) / nanos;
-        double capacity = Math.min(Runtime.getRuntime().availableProcessors(), HostLoadSampler.readProcessorQuota());
+        double capacity = Math.min(Runtime.getRuntime().availableProcessors(), quota.readProcessorCount());
         double idle = end.spareTime.processorCount() == 0
                 ? capacity
                 : end.spareTime.countIdleProcessorsSince(start.spareTime);

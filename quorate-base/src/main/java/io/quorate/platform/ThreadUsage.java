@@ -33,6 +33,13 @@ public final class ThreadUsage {
         return nanos < 0 ? System.nanoTime() : nanos;
     }
 
+    /** Returns the time in which the thread was runnable without a processor, or 0 if the system does not count it. */
+    public static long readRunQueueNanos() {
+        String[] fields =
+                HostLoadSampler.readOptionalFile("/proc/thread-self/schedstat").split(" ", -1);
+        return fields.length < 2 ? 0 : Long.parseLong(fields[1]);
+    }
+
     /** Returns the blocks that were read past the page cache, or 0 on another operating system. */
     public static long readInputBlockCount() {
         try (Arena arena = Arena.ofConfined()) {

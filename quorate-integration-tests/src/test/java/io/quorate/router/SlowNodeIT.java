@@ -33,7 +33,10 @@ class SlowNodeIT {
             "io.quorate.platform.ProcessLoadSampler", "Math.min(capacity, used + idle)", "used + capacity");
 
     @RegisterExtension
-    final ClusterFixture cluster = new ClusterFixture(1).withRouters(1).withDefects(IGNORE_HOST, ASSUME_IDLE_HOST).withJvmOptions("-D" + HealthMonitor.DETECTION_PROPERTY + "=true");
+    final ClusterFixture cluster = new ClusterFixture(1)
+            .withRouters(1)
+            .withDefects(IGNORE_HOST, ASSUME_IDLE_HOST)
+            .withJvmOptions("-D" + HealthMonitor.DETECTION_PROPERTY + "=true");
 
     private final RouterClient router = new RouterClient(cluster);
     private String slowNode;

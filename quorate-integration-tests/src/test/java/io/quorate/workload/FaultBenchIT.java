@@ -32,7 +32,8 @@ class FaultBenchIT {
     @Test
     void keepsEveryPromiseUnderEveryFault() {
         FaultReport report = runBench(
-                TestGroups.startGroup(directory, LaunchOptions.forTemporaryCluster().withExtraJvmOptions(FaultBench.NODE_OPTIONS)),
+                TestGroups.startGroup(
+                        directory, LaunchOptions.forTemporaryCluster().withExtraJvmOptions(FaultBench.NODE_OPTIONS)),
                 createSettings(
                         Fault.values().length, 75, List.of(Fault.values()), List.of(MigrationScenario.values())));
 

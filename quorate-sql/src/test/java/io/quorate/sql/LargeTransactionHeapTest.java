@@ -35,6 +35,7 @@ class LargeTransactionHeapTest extends EngineTestBase {
                         "gcClassHistogram",
                         new Object[] {new String[0]},
                         new String[] {String[].class.getName()});
-        return Long.parseLong(histogram.substring(histogram.lastIndexOf("Total")).split(" +", -1)[1]);
+        return Long.parseLong(
+                histogram.substring(histogram.lastIndexOf("Total")).split(" +", -1)[1]);
     }
 }

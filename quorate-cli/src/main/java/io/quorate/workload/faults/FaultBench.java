@@ -21,8 +21,7 @@ import java.util.function.Consumer;
 /** Migrates the list table again and again under a recorded load, with one fault in each migration. */
 public final class FaultBench {
     /** The options of the nodes, with which {@link Fault#OVERLOAD} can cause refusals. */
-    public static final List<String> NODE_OPTIONS = List.of(
-            "-Dquorate.overload.max.concurrency=512");
+    public static final List<String> NODE_OPTIONS = List.of("-Dquorate.overload.max.concurrency=512");
 
     private static final int CALIBRATION_COUNT = 3;
     /** Offsets range up to this multiple of the time from a request to cut over until a client reads the new layout. */

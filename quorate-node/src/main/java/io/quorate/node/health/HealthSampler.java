@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.quorate.node.metrics.SystemClocks;
 import io.quorate.platform.ProcessLoadSampler;
+import io.quorate.platform.ThreadUsage;
 import io.quorate.replication.health.DelayMeter;
 import io.quorate.replication.health.HealthSample;
 import java.time.Duration;
@@ -25,6 +26,7 @@ final class HealthSampler implements AutoCloseable {
     private boolean hasTicked;
     private long lastTickNanos;
     private long lastBusyNanos;
+    private long lastRunQueueNanos;
 
     HealthSampler(
             ScheduledExecutorService replicationThread,
@@ -40,16 +42,19 @@ final class HealthSampler implements AutoCloseable {
     private void recordTick() {
         long ageNanos = syncAgeNanos.getAsLong();
         long busyNanos = clocks.getProcessorNanos() + clocks.getCollectionNanos();
+        long runQueueNanos = ThreadUsage.readRunQueueNanos();
         long nowNanos = clocks.getNanos();
         if (hasTicked) {
             meter.recordTick(
                     NANOSECONDS.toMicros(nowNanos - lastTickNanos),
                     NANOSECONDS.toMicros(busyNanos - lastBusyNanos),
+                    NANOSECONDS.toMicros(Math.max(0, runQueueNanos - lastRunQueueNanos)),
                     NANOSECONDS.toMicros(ageNanos));
         }
         hasTicked = true;
         lastTickNanos = nowNanos;
         lastBusyNanos = busyNanos;
+        lastRunQueueNanos = runQueueNanos;
     }
 
     /** Returns null if the replication thread has not run since the last call. */

@@ -51,7 +51,7 @@ final class SimulatedHealthMonitor {
     private void scheduleTick() {
         long startMicros = group.scheduler.getNowMicros();
         process.scheduleMicros(TICK_MICROS, () -> {
-            meter.recordTick(group.scheduler.getNowMicros() - startMicros, 0, process.storage.getSyncAgeMicros());
+            meter.recordTick(group.scheduler.getNowMicros() - startMicros, 0, 0, process.storage.getSyncAgeMicros());
             scheduleTick();
         });
     }

@@ -10,10 +10,12 @@ public final class DelayMeter {
     /** A stall begins about 10 ms before the tick that it delays, so this corresponds to a wait of 25 ms. */
     private static final long TOLERATED_LATENESS_MICROS = 15_000;
 
-    private record Totals(long elapsedMicros, long delayedMicros, long syncAgeMicros, long syncTickCount) {}
+    /** {@code pausedMicros} is the part of {@code delayedMicros} that the wait for a processor does not explain. */
+    private record Totals(
+            long elapsedMicros, long delayedMicros, long pausedMicros, long syncAgeMicros, long syncTickCount) {}
 
     private final long periodMicros;
-    private volatile Totals totals = new Totals(0, 0, 0, 0);
+    private volatile Totals totals = new Totals(0, 0, 0, 0, 0);
     private Totals sampledTotals = totals;
 
     /** Each tick is due {@code periodMicros} after the previous one has run. */
@@ -25,9 +27,10 @@ public final class DelayMeter {
      * Records a tick that came {@code elapsedMicros} after the previous one.
      *
      * @param busyMicros the part of that time in which the thread ran or the garbage collector had paused it
+     * @param runQueueMicros the part in which it was runnable without a processor
      * @param syncAgeMicros the age of the log's running fsync, or 0 if there is none
      */
-    public void recordTick(long elapsedMicros, long busyMicros, long syncAgeMicros) {
+    public void recordTick(long elapsedMicros, long busyMicros, long runQueueMicros, long syncAgeMicros) {
         long excessMicros = elapsedMicros - periodMicros - TOLERATED_LATENESS_MICROS;
         // A pause of the process also ages the fsync.
         boolean countsSync = syncAgeMicros > 0 && excessMicros <= 0;
@@ -35,6 +38,7 @@ public final class DelayMeter {
         totals = new Totals(
                 previous.elapsedMicros + elapsedMicros,
                 previous.delayedMicros + Math.max(0, excessMicros - busyMicros),
+                previous.pausedMicros + Math.max(0, excessMicros - busyMicros - runQueueMicros),
                 previous.syncAgeMicros + (countsSync ? syncAgeMicros : 0),
                 previous.syncTickCount + (countsSync ? 1 : 0));
     }
@@ -47,9 +51,13 @@ public final class DelayMeter {
             return null;
         }
         sampledTotals = end;
+        // Waits beside idle processors come from bursts of work, which would delay a peer with the same load too.
+        long delayedMicros = load.hasIdleProcessors()
+                ? end.pausedMicros - start.pausedMicros
+                : end.delayedMicros - start.delayedMicros;
         // On average, a tick finds an fsync half done.
         return new HealthSample(
-                100 * (end.delayedMicros - start.delayedMicros) / (end.elapsedMicros - start.elapsedMicros),
+                100 * delayedMicros / (end.elapsedMicros - start.elapsedMicros),
                 2 * (end.syncAgeMicros - start.syncAgeMicros) / Math.max(1, end.syncTickCount - start.syncTickCount),
                 readMicros,
                 load);

@@ -17,7 +17,11 @@ public record HealthSample(long delayedPercent, long syncMicros, long readMicros
      * @param availableMillicores the processor time that it could have had, including {@code usedMillicores}
      * @param bytesPerSecond read from the disk and written to it
      */
-    public record Load(long usedMillicores, long availableMillicores, long readsPerSecond, long bytesPerSecond) {}
+    public record Load(long usedMillicores, long availableMillicores, long readsPerSecond, long bytesPerSecond) {
+        boolean hasIdleProcessors() {
+            return availableMillicores - usedMillicores >= Resource.MIN_IDLE_MILLICORES;
+        }
+    }
 
     void writeFields(FieldWriter writer) {
         writer.writeLong(delayedPercent)

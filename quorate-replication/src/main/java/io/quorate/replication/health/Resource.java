@@ -19,7 +19,7 @@ public enum Resource {
     private static final int MIN_PROCESSOR_RATIO = 3;
 
     /** With less idle time a host is saturated, and delays whichever of its nodes has the most work. */
-    private static final long MIN_IDLE_MILLICORES = 400;
+    static final long MIN_IDLE_MILLICORES = 400;
 
     /** From this load on, a switchover costs the clients seconds. */
     private static final long BUSY_MILLICORES = 2000;
@@ -91,6 +91,6 @@ public enum Resource {
         return load.readsPerSecond() * peer.readMicros() > MAX_BUSY_MICROS
                 || load.bytesPerSecond() > MAX_BYTES_PER_SECOND
                 // The measured durations include the wait for a processor after each request.
-                || load.availableMillicores() - load.usedMillicores() < MIN_IDLE_MILLICORES;
+                || !load.hasIdleProcessors();
     }
 }

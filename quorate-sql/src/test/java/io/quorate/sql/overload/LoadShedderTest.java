@@ -27,8 +27,10 @@ class LoadShedderTest {
     private final Queue<Request> running = new ArrayDeque<>();
     private long nowMillis;
     private boolean isWarmingUp;
-    private final LoadShedder shedder =
-            new LoadShedder(() -> TimeUnit.MILLISECONDS.toNanos(nowMillis), AdmissionControl.DEFAULT_MAX_CONCURRENCY, () -> isWarmingUp);
+    private final LoadShedder shedder = new LoadShedder(
+            () -> TimeUnit.MILLISECONDS.toNanos(nowMillis),
+            AdmissionControl.DEFAULT_MAX_CONCURRENCY,
+            () -> isWarmingUp);
     private int connectionCount = 4000;
     private double speed = 1;
     private double refusalCost = 0.03;
