@@ -1,5 +1,6 @@
 package io.quorate.migration.shadow;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.migration.pacing.Pacer;
@@ -29,6 +30,9 @@ import org.rocksdb.RocksDBException;
 class CutOverLookupTest {
     private static final long ROWS_KEYSPACE_ID = 100;
     private static final int SCAN_LIMIT = 100_000;
+    /** Keeps the deleted entries below the number at which a scan has no result, however long the build takes. */
+    private static final int MAX_TRANSACTION_COUNT = 1500;
+
     private static final IndexDefinition PRIMARY_KEY =
             new IndexDefinition(IndexDefinition.UNASSIGNED, IndexDefinition.PRIMARY_NAME, true, List.of(0));
     private static final TableDefinition TABLE = new TableDefinition(
@@ -51,8 +55,13 @@ class CutOverLookupTest {
             scenario.writer.insertRows(5000);
             node.getStore().prepareLookups();
             node.openBuilder(scenario.plan, BuildLimits.createDefault(2), new Throttle(new Pacer(2)), () -> {});
+            AtomicInteger transactionCount = new AtomicInteger();
             scenario.waitUntil(() -> {
-                scenario.writer.writeTransaction();
+                if (transactionCount.incrementAndGet() <= MAX_TRANSACTION_COUNT) {
+                    scenario.writer.writeTransaction();
+                } else {
+                    node.getStore().prepareLookups();
+                }
                 return node.confirmReady();
             });
             node.getStore().prepareLookups();
