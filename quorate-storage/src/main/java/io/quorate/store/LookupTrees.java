@@ -4,15 +4,18 @@ import com.sun.management.UnixOperatingSystemMXBean;
 import io.quorate.store.cache.BlockCache;
 import io.quorate.store.sst.FileTree;
 import io.quorate.store.sst.FlushedFiles;
+import io.quorate.store.sst.IndexPreloader;
 import io.quorate.store.unflushed.KeyLog;
 import io.quorate.store.unflushed.UnflushedWrites;
 import java.lang.management.ManagementFactory;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,6 +33,8 @@ final class LookupTrees {
     /** {@code writes} has every write after {@code startSequence}. */
     private record Tracking(
             UnflushedWrites writes, long startSequence, BlockCache cache, Map<Keyspace, LookupTree> trees) {}
+
+    private static final int PRELOAD_CACHE_DIVISOR = 3;
 
     private final Database database;
     private final StoreOptions options;
@@ -77,6 +82,18 @@ final class LookupTrees {
     /** Returns once no refresh uses {@code keyspace}, unless a view has it. Blocks. */
     synchronized void removeUpcomingKeyspace(Keyspace keyspace) {
         upcomingKeyspaces.remove(keyspace);
+    }
+
+    /** Keeps the indexes and filters of {@code keyspaces} in up to a third of the cache. The caller keeps them open. Blocks. */
+    void preloadIndexes(List<Keyspace> keyspaces) {
+        Tracking current = tracking;
+        if (current != null) {
+            IndexPreloader preloader =
+                    new IndexPreloader(current.cache, options.lookupCacheBytes() / PRELOAD_CACHE_DIVISOR);
+            keyspaces.stream()
+                    .flatMap(keyspace -> Stream.ofNullable(current.trees.get(keyspace)))
+                    .forEach(tree -> preloader.preloadTree(tree.files()));
+        }
     }
 
     /** Returns whether trees are in use, and {@code keyspace} has no usable one yet. */

@@ -39,6 +39,7 @@ class UpcomingKeyspacesTest {
             store.prepareLookups();
             assertThat(upcoming.arePrepared()).isTrue();
 
+            upcoming.preloadIndexes();
             applier.replaceTable(target, 0);
             applier.skipEntry(applier.getCurrentIndex());
             applier.writeBatch();
@@ -49,6 +50,7 @@ class UpcomingKeyspacesTest {
                 assertThat(lookup.getState()).isEqualTo(Lookup.State.PENDING);
                 reader.waitForReads();
                 assertThat(lookup.getRow()).isEqualTo(ROW);
+                assertThat(reader.getStartedCount()).as("disk reads").isEqualTo(1);
             }
         }
     }

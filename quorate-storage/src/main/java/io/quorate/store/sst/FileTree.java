@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.SstFileMetaData;
 
@@ -77,6 +78,14 @@ public final class FileTree {
 
     public int getOpenFileCount() {
         return openFiles.size();
+    }
+
+    /** Returns the files from the newest data to the oldest. */
+    List<TableFile> listOpenFiles() {
+        return runs.stream()
+                .flatMap(List::stream)
+                .flatMap(member -> Stream.ofNullable(member.file()))
+                .toList();
     }
 
     public int getRunCount() {

@@ -89,6 +89,11 @@ final class SstFile implements Closeable {
 
     /** Like {@link #readEntries(BlockHandle)}, and reads ahead toward {@code lastBlock}. */
     ByteReader readEntries(BlockHandle handle, BlockHandle lastBlock) throws IOException {
+        return new Block(readBlock(handle, lastBlock), decoder).readEntries();
+    }
+
+    /** Like {@link #readEntries(BlockHandle, BlockHandle)}, but returns the whole contents of a block of any kind. */
+    ByteReader readBlock(BlockHandle handle, BlockHandle lastBlock) throws IOException {
         // The footer of format version 5 has no checksum.
         if (handle.offset() < 0
                 || handle.length() < 0
@@ -100,7 +105,7 @@ final class SstFile implements Closeable {
                 handle.offset(),
                 handle.length() + BLOCK_TRAILER_BYTES,
                 lastBlock.offset() + lastBlock.length() + BLOCK_TRAILER_BYTES);
-        return new Block(decoder.decodeBlock(handle, window.array(), start, decompressed), decoder).readEntries();
+        return decoder.decodeBlock(handle, window.array(), start, decompressed);
     }
 
     /** Valid after {@link #readFooter}. */
