@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,9 +36,17 @@ public final class BackgroundScheduler {
     private final boolean hasOperatorPriority = SchedulingClass.readNiceValue() != 0;
     private final ThreadClassifier classifier = new ThreadClassifier(
             new ProcessThreads.Current(), Runtime.getRuntime().availableProcessors(), probePermission());
+    private final @Nullable ThreadPlacement placement;
     private long adjustmentNanos = System.nanoTime();
     private SpareTime lastSpareTime = SpareTime.UNKNOWN;
     private int spareIntervalCount;
+
+    /** {@code placesThreads} enables the {@link ThreadPlacement}, which assumes that no other node has the same processors. */
+    public BackgroundScheduler(boolean placesThreads) {
+        placement = placesThreads
+                ? new ThreadPlacement(new ProcessThreads.Current(), ProcessorAffinity::setProcessors)
+                : null;
+    }
 
     /** Returns an unstarted daemon thread for bulk work, which should call {@link #yieldProcessor} often. */
     public static Thread createWorker(Runnable body) {
@@ -119,6 +128,10 @@ public final class BackgroundScheduler {
             long previousNanos = adjustmentNanos;
             adjustmentNanos = System.nanoTime();
             classifier.classifyThreads(adjustmentNanos - previousNanos, hasSpareTime);
+            if (placement != null) {
+                placement.placeThreads(
+                        adjustmentNanos - previousNanos, ProcessorAffinity.readAllowedProcessors(), hasSpareTime);
+            }
         } catch (IOException e) {
             LOG.debug("cannot adjust the scheduling classes", e);
         }

@@ -58,9 +58,12 @@ public final class IdleProcess {
         for (List<Path> threads = listThreads(); !visitedThreads.containsAll(threads); threads = listThreads()) {
             for (Path thread : threads) {
                 // A single thread can have ended since it was listed.
-                isApplied |= visitedThreads.add(thread)
-                        && SchedulingClass.IDLE.applyTo(
-                                Long.parseLong(thread.toFile().getName()));
+                if (visitedThreads.add(thread)) {
+                    long threadId = Long.parseLong(thread.toFile().getName());
+                    // The child inherits the processors of the thread that started it, which may have been confined.
+                    ProcessorAffinity.setProcessors(threadId, ProcessorAffinity.readAllowedProcessors());
+                    isApplied |= SchedulingClass.IDLE.applyTo(threadId);
+                }
             }
         }
         return isApplied;

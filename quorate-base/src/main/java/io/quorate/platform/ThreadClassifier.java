@@ -16,7 +16,7 @@ final class ThreadClassifier {
     private static final String COMPACTION_NAME = "rocksdb:low";
 
     /** A new thread has the name of its creator at first, so it is classified more than once. */
-    private static final int CLASSIFICATION_COUNT = 2;
+    static final int CLASSIFICATION_COUNT = 2;
 
     /** Most bursts of compactions end before their deficit reaches this, and so keep the idle class. */
     private static final Duration COMPACTION_DEFICIT = Duration.ofSeconds(2);

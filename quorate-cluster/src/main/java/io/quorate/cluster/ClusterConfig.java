@@ -68,6 +68,14 @@ public record ClusterConfig(
         return groups.stream().flatMap(group -> group.nodes().stream()).toList();
     }
 
+    /** Includes {@code node} itself, if the file lists it. */
+    public long countNodesOnHostOf(NodeConfig node) {
+        return listNodes().stream()
+                .map(NodeConfig::peerAddress)
+                .filter(node.peerAddress()::hasSameHost)
+                .count();
+    }
+
     public List<ProcessConfig> listProcesses() {
         return Stream.of(listNodes(), routers, coordinators)
                 .<ProcessConfig>flatMap(List::stream)

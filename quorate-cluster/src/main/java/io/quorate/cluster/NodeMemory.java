@@ -50,11 +50,7 @@ public record NodeMemory(long budgetBytes, long baseBytes) {
         if (configured != null) {
             return new NodeMemory(configured.byteCount());
         }
-        long hostNodeCount = cluster.listNodes().stream()
-                .map(NodeConfig::peerAddress)
-                .filter(node.peerAddress()::hasSameHost)
-                .count();
-        return forShare(NativeMemory.getMachineBytes() / Math.max(1, hostNodeCount));
+        return forShare(NativeMemory.getMachineBytes() / Math.max(1, cluster.countNodesOnHostOf(node)));
     }
 
     /** The base is half of {@code shareBytes}, or three quarters if the heap needs that. */

@@ -137,7 +137,7 @@ public final class Node implements AutoCloseable {
             resources.register(PeriodicTask.start(
                     "schedule threads",
                     BackgroundScheduler.ADJUSTMENT_INTERVAL,
-                    new BackgroundScheduler()::adjustThreads));
+                    new BackgroundScheduler(options.isThreadPlacementEnabled())::adjustThreads));
         }
 
         drainMarker = new DrainMarker(options.config().dataDirectory());

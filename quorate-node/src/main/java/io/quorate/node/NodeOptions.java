@@ -42,6 +42,15 @@ public record NodeOptions(
                 / (config.peerAddress().isLoopback() ? LOCAL_GROUP_SIZE : 1);
     }
 
+    /** Returns whether the node's busy threads get processors of their own (journal/thread-placement.md). */
+    boolean isThreadPlacementEnabled() {
+        return !isHostShared() && !"false".equals(System.getProperty("quorate.thread.placement"));
+    }
+
+    boolean isHostShared() {
+        return config.peerAddress().isLoopback() || cluster.countNodesOnHostOf(config) > 1;
+    }
+
     ReplicationSettings getReplicationSettings() {
         return memoryProfile == MemoryProfile.SMALL ? ReplicationSettings.SHARED_HOST : ReplicationSettings.DEFAULT;
     }

@@ -35,7 +35,7 @@ abstract class AgentCommand extends ClusterCommand {
             PeriodicTask.start(
                     "schedule threads",
                     BackgroundScheduler.ADJUSTMENT_INTERVAL,
-                    new BackgroundScheduler()::adjustThreads);
+                    new BackgroundScheduler(false)::adjustThreads);
         }
     }
 
