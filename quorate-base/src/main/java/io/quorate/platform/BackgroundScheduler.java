@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
  * Keeps the background threads of this process out of the way of requests (journal/background-scheduling.md).
  *
  * <p>Requests eventually wait for flushes, compactions and the compiler, so those threads have a low priority only
- * while there is spare processor time, and starved ones get a {@link ProcessorFloor}. No Java thread is in the idle class, because it would delay safepoints. A
+ * while there is spare processor time, and starved ones get a {@link ProcessorFloor}. No thread that runs Java code is in the idle class, because it would delay safepoints. A
  * process has at most one instance, which one thread uses.
  */
 public final class BackgroundScheduler {
@@ -117,8 +117,19 @@ public final class BackgroundScheduler {
         }
     }
 
-    /** Must be called every {@link #ADJUSTMENT_INTERVAL}. Does nothing if the process was started with a nice value. */
+    /** Like {@link #adjustThreads(boolean)}, for a process that always needs its optimized code soon. */
     public void adjustThreads() {
+        adjustThreads(true);
+    }
+
+    /**
+     * Must be called every {@link #ADJUSTMENT_INTERVAL}. Does nothing if the process was started with a nice value.
+     *
+     * @param isOptimizationUrgent false to move the optimizing compiler to the idle class while there is spare time. It
+     *     then delays requests less, but takes longer (journal/restart-cost.md)
+     */
+    public void adjustThreads(boolean isOptimizationUrgent) {
+        classifier.setOptimizationUrgent(isOptimizationUrgent);
         isAdjusting = true;
         if (hasOperatorPriority) {
             return;
