@@ -64,7 +64,7 @@ Kernel traces of a primary at full size (`20ab180b`), 3 s each, summarized by `b
 | The device completes nothing for 3 ms | 2; 17 | 13; 52 |
 
 For 77 and 88% of the time that loops waited beyond 0.5 ms, another processor was idle. So the kernel stacks the busy foreground threads on one processor, and the phase `disk_read` includes a loop's wait to collect a finished read.
-**The guess that this phase meant the disk was wrong.** Disjoint processor sets for the loops and apply [gained little](thread-placement.md). Loops that are only half busy (`df0f6053`) were prepared, but not run.
+**The guess that this phase meant the disk was wrong.** Disjoint processor sets for the loops and apply [are now the default](thread-placement.md). Loops that are only half busy (`df0f6053`) were prepared, but not run.
 
 ## The zeros of a retained log
 

@@ -30,7 +30,7 @@ No run was valid: write p99 was 19 to 36 ms before the migration on these machin
 
 - **Deoptimization.** The optimizing compiler leaves out every branch and exception handler that has never run. A promotion, or a client's
   first lost connection, then discards the hot code. Four JVM options turn that speculation off, and about 30 traps remain on a new primary.
-  On nodes, the two trap limits ended the backlog 0.6 s sooner, but cost about 7% of SQL time and 17% of a build's, so only the generator keeps them.
+  On nodes, the two trap limits ended the backlog 0.6 s sooner, but cost about 7% of SQL time and 17% of a build's, so at first only the generator kept them.
 - **The client's handshakes.** The JDK takes 3 to 4 ms of processor time for one, and the node about 1 ms for the whole login. One machine stands
   in for a thousand writers. On carrier threads the handshakes also delayed every request, and more of them at a time made that worse.
   The driver creates a TLS context for each connection, so it cannot resume sessions.
@@ -75,7 +75,7 @@ Optimized methods that a new primary discarded within 10 s, at 3,000 writes/s wi
 | The warm-up reads from memory | 199, with a cut-over | 27, marked |
 | It suspends | 101, marked | 32 |
 
-So the totals do not show a gain of the warm-up. They only show that `RowLocker.lockKey` and `readLockedValue` are no longer among those methods. The traps remain on, for their 7% of SQL time, although the
+So the totals do not show a gain of the warm-up. They only show that `RowLocker.lockKey` and `readLockedValue` are no longer among those methods. The traps remained on at first, for their 7% of SQL time, although the
 builds that they also slowed now run in a process with other options. Even without traps 440 methods were optimized after the promotion, because no warm-up runs the commit pipeline, the replication streams or
 the protocol's replies to writes. That needs a scratch group on real sockets, which is not built.
 
@@ -85,7 +85,9 @@ Two guesses were wrong. The restarted nodes were the first to be ready, not the 
 
 In that run a write spent 13 ms in the node, which allows 92,000 a second on 1,200 connections. The machines' user-space tunnel handles each packet on one thread, which 30,000 requests/s keep 70% busy.
 A router on the writer's machine sends few packets, and needs no new handshakes. One run with it (`435f1df0`) reached 47,800 writes/s and was normal 5 to 6 s after the kill. The new primary had 2.5 idle cores in the first 4 s,
-but one of the three voters lost 2.3 cores to its host, and its disk took 3.5 ms a request. Reads had a backlog throughout that run. **The target of 2 s is not met on separate machines.**
+but one of the three voters lost 2.3 cores to its host, and its disk took 3.5 ms a request. Reads had a backlog throughout that run. 
+In a second one, with 16 million rows and no uncommon traps in the nodes or the router (`46084d95`), the gap was 151 ms, and write p99 of the following seconds 250, 179, 54, 55, 32 and 33 ms, against 24 to 35 before. The backlog was gone after 2 s, but the latency was normal only after 4.
+[The traps are now off.](restart-cost.md#the-compiler) Direct connections were not run again.
 
 Larger batches under a backlog were not built: 3 ms instead of 1 would save the primary [a quarter of a core](commit-path.md#batch-interval), and add 2 ms to each connection's cycle of 29.
 

@@ -1,6 +1,7 @@
 # What restarted nodes cost a bare majority
 
-**Decision: nodes with ample memory get a young generation of up to 1.25 GiB, and a node that restarts during a migration postpones its warm-up.**
+**Decision: nodes with ample memory get a young generation of up to 1.25 GiB, and a node that restarts during a migration postpones its warm-up. Nodes and routers compile without uncommon traps,
+and on a shared host the optimizing compiler runs in the idle class.**
 
 ## Problem
 
@@ -20,7 +21,7 @@ For much of the main job only three nodes vote, and one or two of them have just
 ## Collections
 
 With five voters a replica's pause costs nothing. With three, the pauses of all three add up, and anything above 1% of the time sets the p99. Their length hardly depends on the young generation's size: 2.5 to 5 MB survive, and
-on a busy machine a worker often starts milliseconds late. No allocation site has more than 5% of the primary's bytes, or 11% of a replica's.
+on a busy machine a worker often starts milliseconds late. No allocation site has more than 5% of the primary's bytes, or 12% of a replica's.
 
 | Young generation | Pauses over 5 ms | Write p99 before → during, ms |
 |---|---|---|
@@ -38,14 +39,36 @@ It began 10 s after such a restart, when the node was building and voting, and k
 
 | Options | The primary's SQL at peak load, cores | C2 during the migration | C2 of the new primary | A restart's first 8 s | Write p99, ms |
 |---|---|---|---|---|---|
-| **Default** | 1.26 | 37.7 | 5.7 | 39.7 | 4.8 → 11.6 |
-| No uncommon traps | 1.45 | 29.0 | 2.7 | 41.0 | 6.0 → 13.5 |
+| Uncommon traps | 1.26 | 37.7 | 5.7 | 39.7 | 4.8 → 11.6 |
+| **No uncommon traps** | 1.45 | 29.0 | 2.7 | 41.0 | 6.0 → 13.5 |
 | *Overloaded machine, 1.5 million rows:* | | | | | |
 | No traps, and less inlining | 1.54 | 13.1 | 1.3 | 28.1 | |
 | C1 only | 1.90 | 0 | 0 | 23.5 | |
 
 The second to fourth figures are core-seconds; the overloaded runs completed less work, which lowers them. An ahead-of-time cache was not tried a third time ([first](process-start.md), [second](background-scheduling.md#tried-without-a-useful-gain)):
 JDK 25 stores profiles and no code, so it would leave C2's work.
+
+**The traps are now off, although that table speaks against it.** On separate machines, both runs without them whose writer kept up recovered from the failover in about 2 s, and the four with them in [5 to 11 s](failover-tail.md).
+Those runs also differ in their hosts and commits. On one machine, the first quarter second of a migration had a write p99 of 11 to 15 ms instead of 20 to 27. The price is 13% of the SQL threads' time, and 9% of a router's
+(two runs each on a loaded machine, relative to the replicas). The highest write rate probably falls by as much, and was not measured. A limit of one trap instead of none cost 6% less SQL time in one run, and was not tried on separate machines.
+
+### The compiler's priority
+
+At nice 10, a compiler thread makes its processor look busy, and Linux wakes request threads behind each other. In one run whose classes changed every 1.5 s (`a599da10`), the median write p99 of quarter seconds was 4.5 ms with both compilers
+in the idle class, and 6.7 without; each had only three periods. The product moves only C2, only on a shared host with spare time, and not in the 2 s after a promotion, where [the idle class had failed](background-scheduling.md#the-idle-class-against-nice-10-after-those-fixes).
+
+With that and the larger young generation, on the disk: 3 million rows, 4 s of load after the cut-over, unverified, one run each.
+
+| | Rows/s | Write p99 before → during, ms | Limits |
+|---|---|---|---|
+| No faults, traps | 167,078 | 7.9 → 8.9 | Met; the burst at the start is gone |
+| Faults, traps; the host withheld 1.8 cores | 163,557 | 18.4 → 37 | Missed; 380 ms for 1.5 s after the failover |
+| The same with C2 at nice 10; it withheld 1.5 | 185,199 | 38 → 24 | Missed |
+| Faults, one trap | 207,747 | 11.7 → 11.9 | Met, but the former primary was not yet migrated |
+| **Faults, no traps** | 178,192 | 8.7 → 10.4 | Met |
+| Faults, traps, 12 million cold rows | 157,525 | 6.8 → 15.4 | Missed, in fsyncs and at the cut-over |
+
+The p99 before is above the 5 to 7 ms of release 0.2.0 in most of these, which a valid run forbids.
 
 ## Open: the slowest writes without a migration wait for apply
 

@@ -1,6 +1,6 @@
 # Processor sets and priorities for request threads
 
-**Decision: no thread has an affinity, and the commit path has no raised priority.**
+**Decision: a node that is alone on its host uses the mode `loops` (`ThreadPlacement`). The commit path has no raised priority.**
 
 ## Problem
 
@@ -25,12 +25,17 @@ Medians of the write p99 of quarter seconds, in ms:
 | Setting | None | `sets` | `loops` | `single` | `exclusive` | `gc` | `urgent` |
 |---|---|---|---|---|---|---|---|
 | Separate machines, cold, four periods of 5 s each. The writer's host withheld a quarter of its time. | 38.2 | 29.1 | 29.3 | 59.2 | 25.7 | | |
+| The same with 16 million rows and a router for the writes. The readers' hosts withheld a third. | 34.7 | | 24.3 | | 27.8 | 27.2 with `urgent` | |
 | One quiet machine with eight processors for the primary alone; cold writes; six periods of 1.5 s each | 7.4 | 6.7 | 6.6 | | 6.3 | 6.5 with `urgent` | |
 | The main job on that machine's tmpfs, during the migration; three periods each | 6.7 | | 6.8 with `gc` and `urgent` | | | 6.8 | 5.6 |
 
-The means of the second row are 6.9 to 7.5 ms in every mode. In the third, `urgent` shortened a collection from 7.4 to 4.5 ms, but raised the mean p99 from 7.5 to 8.2 ms.
+`exclusive` with `gc` and `urgent` had 24.0 ms in the second row. The means of the third are 6.9 to 7.5 ms in every mode. In the fourth, `urgent` shortened a collection from 7.4 to 4.5 ms, but raised the mean p99 from 7.5 to 8.2 ms.
 
-## Why not
+## The choice
 
-The quiet gain is a tenth of the median, and less of the mean; the larger one comes from a disturbed run. An affinity also has costs that a default must not have. A confined thread cannot leave a processor that the host withholds,
-as `single` shows. New threads inherit the set, and the JVM may derive `availableProcessors` from the calling thread's. And nodes that share a machine would have to agree on their processors.
+After the first run on separate machines we decided against any affinity: its client was disturbed, and the quiet gain was a tenth of the median. The second run repeated the gain, and `loops` is the only mode that was near the best in both.
+It also leaves each thread the most processors. **The target of 15 ms is still missed.** The modes always alternated in one order.
+
+- A confined thread cannot leave a processor that the host withholds, which may explain `single`. So no thread is confined while less than 12% of the time is spare, or under a CPU quota. The prototype had no such condition, and the product was not timed.
+- Nodes that share a host would have to agree on their processors, and gained nothing in the fourth row. They are not confined.
+- New threads and the build worker inherit a set, and are released from it.
