@@ -10,8 +10,10 @@ Each file records one design decision: the problem, the options with their figur
 - [The baseline](baseline.md)
 - [The binary log](binary-log.md)
 - [The cost of a row in a JVM's first build](build-cost.md)
+- [Pacing a build by the write tail](build-pacing.md)
 - [Build tasks without a store, and what a row still costs](build-tasks.md)
 - [A build in a worker process](build-worker.md)
+- [A bulk load runs at the speed of its compactions](bulk-load-backlog.md)
 - [The bursts at a migration's start and cut-over](migration-bursts.md)
 - [Client authentication](client-authentication.md)
 - [Router cost and sysbench](client-performance.md)

@@ -108,5 +108,7 @@ has to spare, which the idle class does without a policy.
 
 ## Why it is the default
 
+**Later, the pacer came to limit the worker, and its threshold rose to 4 GiB ([build-pacing.md](build-pacing.md)).** The earlier reasoning follows.
+
 It has not won the main job on one machine: the rate is half, and the ratio was better only in the prototype's runs. It stays on because validity comes before rate, and a build in the node met the ratio at no speed
 ([background-scheduling.md](background-scheduling.md#how-strictly-to-pace)). Decide again with alternating runs on separate machines, with `-Dquorate.worker.min.table.mib=999999` for the node.

@@ -47,7 +47,7 @@ anyway. So the limit probably had little effect; its value was not recorded. It 
 
 ## What is left to try
 
-[disk-scheduler.md](disk-scheduler.md) and [compaction-cost.md](compaction-cost.md) have what came of these.
+[disk-scheduler.md](disk-scheduler.md), [compaction-cost.md](compaction-cost.md) and [bulk-load-backlog.md](bulk-load-backlog.md) have what came of these.
 
 - A limit that keeps the backlog bounded cannot also protect a disk that has no capacity for it. The bulk load must leave less backlog, or the nodes must write fewer bytes, for instance by compressing level 0.
 - Find what puts the device into its slow state, by comparing overwrites with writes to new and to discarded blocks.

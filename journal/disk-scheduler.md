@@ -56,7 +56,7 @@ loaded machine (commit 73818de7):
 | Which limit? | 1.25 times the baseline, plus 0.4 ms; below 256 MiB/s that allowance grows in inverse proportion | 0.6 ms more for an fsync had raised write p99 by a sixth ([background-scheduling.md](background-scheduling.md)). A low rate is less likely to be the cause. |
 | The baseline | It rises only while builds and transfers are at the floor of 32 MiB/s or below | A long build cannot raise its own limit, and a disk that has become slower is accepted after a while. |
 | A build's reads | The thread's block count from `getrusage`, each millisecond | It is exact, covers RocksDB's iterators and read-ahead, and charges no cache hit. Passing a budget into each reader was begun and dropped. |
-| Compactions | Requests of 128 and 256 KiB, but no limit | A limit [made things worse](#measurements). |
+| Compactions | Requests of 128 and 256 KiB, but no limit | A limit [made things worse](#measurements); [a later one](build-pacing.md) spares bulk loads. |
 | Flushes | Requests of 128 KiB, but no limit | Apply waits for them. |
 | Deletions | Sorted runs take credit. RocksDB keeps its own 256 MiB/s in steps of 4 MiB. | That rate already did no harm, and a lower one keeps space in use. |
 

@@ -33,7 +33,7 @@ the comparison of the key 7, and the two mistakes in the batch of the cut-over 6
 **The guess that the rows were the main cause was wrong.** With inherited rows, a real group still sent every miss to a worker for about 0.4 s. The point reader
 learned of the new keyspaces when the build became ready, on the primary a few milliseconds before the cut-over, and then needed a flush and a listing of their files.
 
-A build now announces each keyspace after its last ingestion (`UpcomingKeyspaces`), and waits up to 2 s for the last one before it reports that it is ready. A node that has already reached the cut-over does not
+A build now announces each keyspace after its last ingestion (`UpcomingKeyspaces`), [caches their indexes](build-pacing.md#cold), and waits up to 5 s for the last one before it reports that it is ready. A node that has already reached the cut-over does not
 wait, nor does a store that uses no lookups. Preparing the keyspaces all along would need a flush after every ingestion.
 
 ## A restart
