@@ -270,7 +270,8 @@ public final class Node implements AutoCloseable {
                         network,
                         events::record,
                         () -> traffic.isIdle() && !migrations.isBuildRunning(),
-                        rewriteDelays),
+                        rewriteDelays,
+                        pacer),
                 driver.getTableRepair(),
                 options.getDataDirectory().root());
         checks.registerRoutes(routes, registry);

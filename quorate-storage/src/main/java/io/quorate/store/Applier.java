@@ -55,6 +55,7 @@ public final class Applier {
     private LongConsumer tableGuard = _ -> {};
     private volatile LongConsumer checkListener = _ -> {};
     private volatile ObjLongConsumer<byte[]> checkStateListener = (_, _) -> {};
+    private volatile @Nullable IndexChangeListener indexChangeListener;
     // Includes the entries in the unwritten batch.
     private long appliedIndex;
     private volatile GroupVersion groupVersion;
@@ -93,6 +94,11 @@ public final class Applier {
     /** Sets the receiver of each {@link CheckEntry#state} and its log index. It runs before a reader can see that index. */
     public void setCheckStateListener(ObjLongConsumer<byte[]> listener) {
         checkStateListener = listener;
+    }
+
+    /** Sets or, with null, removes the listener, from the next entry on. It receives no staged writes. Thread-safe. */
+    public void setIndexChangeListener(@Nullable IndexChangeListener listener) {
+        indexChangeListener = listener;
     }
 
     /** Sets or, with null, removes the hook of a table. Installing a snapshot removes all hooks. */
@@ -242,7 +248,7 @@ public final class Applier {
 
     private ApplyResult applyWrite(long index, ByteReader body) {
         SessionResult sessionResult = SessionResult.readOptional(body);
-        getTables().writeRows(body, batch, store.getKeyFilters(), this::spillLargeBatch);
+        getTables().writeRows(body, batch, store.getKeyFilters(), indexChangeListener, this::spillLargeBatch);
         return recordSuccess(index, sessionResult);
     }
 

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class TableWriter {
     private static final byte[] EMPTY_VALUE = {};
 
+    private final TableDefinition table;
     private final List<Keyspace> keyspaces;
     private final ImageKeys oldKeys;
     private final ImageKeys newKeys;
@@ -44,18 +45,31 @@ final class TableWriter {
 
     /** {@code keyspaces} are in the order of the indexes of {@code table}. */
     TableWriter(TableDefinition table, List<Keyspace> keyspaces) {
+        this.table = table;
         this.keyspaces = keyspaces;
         this.oldKeys = new ImageKeys(table);
         this.newKeys = new ImageKeys(table);
     }
 
-    void writeChange(RowChange change, @Nullable CaptureHook hook, Batch batch) {
+    void writeChange(
+            RowChange change, @Nullable CaptureHook hook, @Nullable IndexChangeListener listener, Batch batch) {
         keyspaces.getFirst().getRowChanges().recordChange(change);
         oldKeys.setImage(change.before());
         newKeys.setImage(change.after());
         writeRow(change, hook, batch);
+        // The writers still hold the primary keys.
+        int oldPrimaryKeyLength = oldKeys.key.length();
+        int newPrimaryKeyLength = newKeys.key.length();
         for (int indexNumber = 1; indexNumber < keyspaces.size(); indexNumber++) {
-            writeIndexEntry(indexNumber, batch);
+            if (writeIndexEntry(indexNumber, batch) && listener != null) {
+                long keyspaceId = table.indexes().get(indexNumber).keyspaceId();
+                if (oldKeys.present) {
+                    listener.recordChange(keyspaceId, oldKeys.key, oldPrimaryKeyLength, false);
+                }
+                if (newKeys.present) {
+                    listener.recordChange(keyspaceId, newKeys.key, newPrimaryKeyLength, true);
+                }
+            }
         }
     }
 
@@ -78,11 +92,12 @@ final class TableWriter {
         }
     }
 
-    private void writeIndexEntry(int indexNumber, Batch batch) {
+    /** Returns whether the entry has changed. */
+    private boolean writeIndexEntry(int indexNumber, Batch batch) {
         ByteWriter oldKey = oldKeys.encodeKey(indexNumber);
         ByteWriter newKey = newKeys.encodeKey(indexNumber);
         if (hasSameBytes(oldKey, newKey)) {
-            return;
+            return false;
         }
         if (oldKey.length() > 0) {
             batch.delete(keyspaces.get(indexNumber), oldKey.array(), 0, oldKey.length());
@@ -90,6 +105,7 @@ final class TableWriter {
         if (newKey.length() > 0) {
             batch.put(keyspaces.get(indexNumber), newKey.array(), 0, newKey.length(), EMPTY_VALUE, 0, 0);
         }
+        return true;
     }
 
     static boolean hasSameBytes(ByteWriter first, ByteWriter second) {

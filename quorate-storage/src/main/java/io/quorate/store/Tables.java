@@ -140,7 +140,12 @@ final class Tables {
     }
 
     /** Applies all row changes of a write entry, or throws {@code SqlException} and applies none. Calls {@code afterChange} after each. */
-    void writeRows(ByteReader body, Batch batch, UniqueKeyFilters keyFilters, Runnable afterChange) {
+    void writeRows(
+            ByteReader body,
+            Batch batch,
+            UniqueKeyFilters keyFilters,
+            @Nullable IndexChangeListener listener,
+            Runnable afterChange) {
         List<TableHeader> headers = body.readList(() -> TableHeader.read(body));
         headers.forEach(this::checkLayoutVersion);
         headers.forEach(header -> counters.raiseCounter(header.tableId(), header.nextAutoIncrement()));
@@ -151,7 +156,7 @@ final class Tables {
                 stagedWrites.writeChange(change, batch);
             } else {
                 writers.computeIfAbsent(tableId, id -> createWriter(id, keyFilters))
-                        .writeChange(change, hooks.get(tableId), batch);
+                        .writeChange(change, hooks.get(tableId), listener, batch);
             }
             afterChange.run();
         }

@@ -21,7 +21,7 @@ public final class CheckGroupCommand extends ClusterCommand {
 
     @Option(
             names = "--sample-indexes",
-            description = "Look up only a sample of the rows in their indexes. Nodes still compare every entry.")
+            description = "Compare only a sample of the rows with their indexes. Nodes still compare every entry.")
     private boolean sampleIndexes;
 
     @Override

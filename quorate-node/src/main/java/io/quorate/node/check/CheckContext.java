@@ -2,6 +2,7 @@ package io.quorate.node.check;
 
 import io.quorate.cluster.admin.GroupEvent;
 import io.quorate.commit.CommitService;
+import io.quorate.migration.pacing.Pacer;
 import io.quorate.node.eligibility.ConditionTracker;
 import io.quorate.node.peer.PeerNetwork;
 import io.quorate.node.replica.Replica;
@@ -29,7 +30,8 @@ public record CheckContext(
         PeerNetwork network,
         Consumer<GroupEvent> eventRecorder,
         BooleanSupplier isIdle,
-        RewriteDelays rewriteDelays) {
+        RewriteDelays rewriteDelays,
+        Pacer pacer) {
     String getNodeName() {
         return replica.getNodeId().name();
     }

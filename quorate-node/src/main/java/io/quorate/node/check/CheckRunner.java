@@ -61,17 +61,40 @@ final class CheckRunner {
         return wasGroupIdle;
     }
 
+    /** Runs a step of a command, within the processor and disk budgets of every node's builds. */
+    CheckApi.StepResult runPacedStep(CheckApi.StepRequest request) {
+        StepPacing pacing = new StepPacing(true);
+        CheckApi.StepResult result = runStep(request, Set.of(), RewritePolicy.RESTART_AND_DELAY, pacing);
+        pacing.waitForResumption();
+        return result;
+    }
+
     CheckApi.StepResult runStep(CheckApi.StepRequest request, Set<String> requiredNodes, RewritePolicy policy) {
+        return runStep(request, requiredNodes, policy, new StepPacing(false));
+    }
+
+    private CheckApi.StepResult runStep(
+            CheckApi.StepRequest request, Set<String> requiredNodes, RewritePolicy policy, StepPacing pacing) {
         lock.lock();
         try {
             long epoch = requireEpoch();
-            long viewId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
+            StepAudit audit = new StepAudit(request, context.store().getGroupVersion());
+            long viewId =
+                    (audit.isAuditing() ? -1 : 1) * ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
             commitEntry(epoch, new CheckEntry(viewId, new byte[0]));
             ReadView view = server.findLocalView(viewId)
                     .orElseThrow(() -> createInterruption("its read view has been replaced"));
             CheckState state = CheckState.readState(context.store());
             CheckStep step = new CheckStep(
-                    context, server, externalOpenGuard, viewId, view.getAppliedIndex(), state, requiredNodes);
+                    context,
+                    server,
+                    externalOpenGuard,
+                    viewId,
+                    view.getAppliedIndex(),
+                    state,
+                    requiredNodes,
+                    audit,
+                    pacing);
             CheckApi.StepResult result = step.compareRanges(request, policy, view.getCatalog(), listUnreachableNodes());
             if (policy == RewritePolicy.RESTART_AND_DELAY
                     && (!result.ranges().isEmpty() || result.remaining().isEmpty())) {

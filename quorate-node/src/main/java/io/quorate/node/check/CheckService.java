@@ -17,7 +17,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -71,8 +70,7 @@ public final class CheckService implements SnapshotInstaller.Guard, AutoCloseabl
         routes.addEndpoint(CheckApi.PLAN, _ -> runner.planPass());
         routes.addAction(CheckApi.VERIFY_FILES, _ -> context.store().verifyFiles());
         routes.addAction(CheckApi.VERIFY_SOURCE, _ -> repairStarter.verifySource());
-        routes.addEndpoint(
-                CheckApi.STEP, request -> runner.runStep(request, Set.of(), RewritePolicy.RESTART_AND_DELAY));
+        routes.addEndpoint(CheckApi.STEP, runner::runPacedStep);
         routes.addAction(CheckApi.REPAIR, request -> repairStarter.chooseCopy(request.source()));
         registry.register(new GaugeSet<CheckState>(
                         () -> List.of(CheckState.readState(context.store())),

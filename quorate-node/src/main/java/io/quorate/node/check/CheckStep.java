@@ -47,6 +47,8 @@ final class CheckStep {
     private final List<CheckApi.RangeResult> ranges = new ArrayList<>();
     private final CheckState state;
     private final Set<String> requiredNodes;
+    private final StepAudit audit;
+    private final StepPacing pacing;
     private OpenFindings openFindings;
     private boolean isInterrupted;
 
@@ -58,13 +60,17 @@ final class CheckStep {
             long viewId,
             long logIndex,
             CheckState state,
-            Set<String> requiredNodes) {
+            Set<String> requiredNodes,
+            StepAudit audit,
+            StepPacing pacing) {
         service = server.getService();
         this.externalOpenGuard = externalOpenGuard;
         this.viewId = viewId;
         this.logIndex = logIndex;
         this.state = state;
         this.requiredNodes = requiredNodes;
+        this.audit = audit;
+        this.pacing = pacing;
         openFindings = state.openFindings();
         members = context.listMembers(_ -> true);
         voters = context.listMembers(Member::voter);
@@ -87,13 +93,15 @@ final class CheckStep {
                         : CheckedIndex.replaceDeletedKeyspaces(request.positions(), indexes));
         boolean keyspaceSkipped = positions.removeIf(position -> !indexes.containsKey(position.keyspaceId()));
         Deadline deadline = null;
-        while (!isInterrupted && !positions.isEmpty() && (deadline == null || !deadline.isExpired())) {
+        while (!isInterrupted
+                && !positions.isEmpty()
+                && (deadline == null || (!deadline.isExpired() && pacing.tryWaitInStep()))) {
             ScanPosition position = positions.remove();
-            advancePosition(position, requireNonNull(indexes.get(position.keyspaceId())), request.exhaustive())
+            advancePosition(position, requireNonNull(indexes.get(position.keyspaceId())))
                     .ifPresent(positions::add);
             deadline = Objects.requireNonNullElse(deadline, Deadline.after(DURATION));
         }
-        return new CheckApi.StepResult(logIndex, List.copyOf(positions), ranges, keyspaceSkipped);
+        return new CheckApi.StepResult(logIndex, List.copyOf(positions), ranges, keyspaceSkipped, audit.getProgress());
     }
 
     /** Returns the reason for each node to quarantine. An exempt node leaves the group without an agreeing majority. */
@@ -123,16 +131,14 @@ final class CheckStep {
     boolean finishStep(Map<String, String> differences) {
         respondingNodes.addAll(differences.keySet());
         Map<String, DigestServer.Response> responses = service.callNodes(
-                respondingNodes, new DigestServer.Request(viewId, logIndex, null, differences), RESPONSE_TIMEOUT);
+                respondingNodes,
+                new DigestServer.Request(viewId, logIndex, null, differences, false),
+                RESPONSE_TIMEOUT);
         return !responses.isEmpty() && responses.values().stream().allMatch(DigestServer.Response::idle);
     }
 
-    private Optional<ScanPosition> advancePosition(ScanPosition position, CheckedIndex index, boolean exhaustive) {
-        // A sample could miss an open finding, and says little about a small table.
-        boolean looksUpAll =
-                exhaustive || position.isAtFirstRange() || openFindings.hasIndexMismatch(position.keyspaceId());
-        RangeQuery query =
-                new RangeQuery(index.tableId(), index.indexNumber(), position.startKey(), null, looksUpAll, false);
+    private Optional<ScanPosition> advancePosition(ScanPosition position, CheckedIndex index) {
+        RangeQuery query = audit.createQuery(position, index, openFindings);
         SortedMap<String, RangeDigest> digests = fetchDigests(query);
         String nextKey = findLowestNextKey(digests);
         if (digests.values().stream().distinct().count() > 1) {
@@ -153,7 +159,7 @@ final class CheckStep {
         if (nextKey != null) {
             return Optional.of(next);
         }
-        openFindings = openFindings.removeResolved(next);
+        openFindings = audit.removeResolved(openFindings, next, index);
         return Optional.empty();
     }
 
@@ -214,8 +220,14 @@ final class CheckStep {
     private SortedMap<String, RangeDigest> fetchDigests(RangeQuery query) {
         SortedMap<String, RangeDigest> digests = new TreeMap<>();
         service.callNodes(
-                        respondingNodes, new DigestServer.Request(viewId, logIndex, query, Map.of()), RESPONSE_TIMEOUT)
+                        respondingNodes,
+                        new DigestServer.Request(viewId, logIndex, query, Map.of(), pacing.isEnabled()),
+                        RESPONSE_TIMEOUT)
                 .forEach((node, response) -> {
+                    pacing.recordDelay(response.delayNanos());
+                    if (response.audit() != null) {
+                        audit.recordAudit(node, response.audit());
+                    }
                     if (response.digest() != null) {
                         digests.put(node, response.digest());
                     } else if (response.corrupt()) {

@@ -8,10 +8,16 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** What a pass compares: an index of a table, where number 0 is the primary key, or {@link #METADATA}. */
-record CheckedIndex(long keyspaceId, long tableId, int indexNumber, String tableName, String indexName) {
-    static final CheckedIndex METADATA =
-            new CheckedIndex(MetadataDigester.ID, MetadataDigester.ID, 0, "(definitions and accounts)", "PRIMARY");
+/** What a pass compares: an index of a table, where number 0 is the primary key, or {@link #METADATA}. The last component describes the table. */
+record CheckedIndex(
+        long keyspaceId,
+        long tableId,
+        int indexNumber,
+        String tableName,
+        String indexName,
+        boolean hasSecondaryIndexes) {
+    static final CheckedIndex METADATA = new CheckedIndex(
+            MetadataDigester.ID, MetadataDigester.ID, 0, "(definitions and accounts)", "PRIMARY", false);
 
     /** Returns the metadata, the primary keys and the other indexes, in that order and by keyspace id. */
     static Map<Long, CheckedIndex> listIndexes(Catalog catalog) {
@@ -25,7 +31,8 @@ record CheckedIndex(long keyspaceId, long tableId, int indexNumber, String table
                                 index.table().id(),
                                 index.indexNumber(),
                                 index.getTableName(),
-                                index.getIndexName())));
+                                index.getIndexName(),
+                                index.table().indexes().size() > 1)));
         return indexes;
     }
 

@@ -2,10 +2,12 @@ package io.quorate.node.check;
 
 import io.quorate.base.Deadline;
 import io.quorate.base.OperationException;
+import io.quorate.migration.pacing.DeferredMeter;
 import io.quorate.platform.BackgroundScheduler;
 import io.quorate.store.ReadView;
+import io.quorate.store.check.AuditResult;
+import io.quorate.store.check.IndexAuditor;
 import io.quorate.store.check.RangeDigest;
-import io.quorate.store.check.RangeDigester;
 import io.quorate.store.check.RangeQuery;
 import io.quorate.store.payload.StoreException;
 import java.time.Duration;
@@ -31,14 +33,31 @@ final class DigestServer implements AutoCloseable {
      * Asks for the digest of {@code query}. Without one it closes the view.
      *
      * @param differences why each of the nodes that must be quarantined is
+     * @param paced whether the scan is charged to the budgets of the node's builds
      */
-    record Request(long viewId, long logIndex, @Nullable RangeQuery query, Map<String, String> differences) {}
+    record Request(
+            long viewId, long logIndex, @Nullable RangeQuery query, Map<String, String> differences, boolean paced) {}
 
-    /** Has no {@code digest} if the node lacks the view or cannot read the range. Only the end of a step reports {@code idle}. */
-    record Response(@Nullable RangeDigest digest, boolean corrupt, boolean idle) {}
+    /**
+     * Has no {@code digest} if the node lacks the view or cannot read the range. Only the end of a step reports {@code idle}.
+     *
+     * @param audit present if the range has completed the audit of its table
+     * @param delayNanos the wait that the node's budgets require before the next paced scan
+     */
+    record Response(
+            @Nullable RangeDigest digest,
+            boolean corrupt,
+            boolean idle,
+            @Nullable AuditResult audit,
+            long delayNanos) {
+        static Response withoutDigest(boolean corrupt, boolean idle) {
+            return new Response(null, corrupt, idle, null, 0);
+        }
+    }
 
     private final CheckContext context;
     private final DamageMonitor damageMonitor;
+    private final IndexAuditor auditor;
     private final ScheduledThreadPoolExecutor executor =
             new ScheduledThreadPoolExecutor(1, BackgroundScheduler::createWorker);
     private final PeerService<Request, Response> service;
@@ -50,10 +69,12 @@ final class DigestServer implements AutoCloseable {
     DigestServer(CheckContext context, DamageMonitor damageMonitor) {
         this.context = context;
         this.damageMonitor = damageMonitor;
+        auditor = new IndexAuditor(context.store().getApplier());
         service = new PeerService<>(
                 context, "check", Request.class, Response.class, executor, (_, request) -> answerRequest(request));
         context.store().getApplier().setCheckListener(this::retainView);
         var _ = executor.scheduleWithFixedDelay(this::closeExpiredView, 1, 1, TimeUnit.SECONDS);
+        var _ = executor.scheduleWithFixedDelay(auditor::releaseMemory, 1, 1, TimeUnit.SECONDS);
     }
 
     PeerService<Request, Response> getService() {
@@ -68,8 +89,11 @@ final class DigestServer implements AutoCloseable {
     }
 
     private void retainView(long viewId) {
-        closeView(retainedView.getAndSet(
-                new RetainedView(viewId, context.store().openReadView(), Deadline.after(VIEW_TIMEOUT))));
+        ReadView view = context.store().openReadView();
+        if (viewId < 0) {
+            auditor.registerView(view.getAppliedIndex());
+        }
+        closeView(retainedView.getAndSet(new RetainedView(viewId, view, Deadline.after(VIEW_TIMEOUT))));
     }
 
     private void closeExpiredView() {
@@ -79,8 +103,9 @@ final class DigestServer implements AutoCloseable {
         }
     }
 
-    private static void closeView(@Nullable RetainedView retained) {
+    private void closeView(@Nullable RetainedView retained) {
         if (retained != null) {
+            auditor.releaseView(retained.view().getAppliedIndex());
             retained.view().close();
         }
     }
@@ -93,17 +118,17 @@ final class DigestServer implements AutoCloseable {
         }
         RetainedView retained = findView(request);
         if (retained == null || !retainedView.compareAndSet(retained, null)) {
-            return new Response(null, false, false);
+            return Response.withoutDigest(false, false);
         }
         try {
             if (query != null) {
-                return digestRange(retained.view(), query);
+                return digestRange(retained.view(), query, request.paced());
             }
             String difference = request.differences().get(context.getNodeName());
             if (difference != null) {
                 damageMonitor.recordDifference(retained.view(), difference);
             }
-            return new Response(null, false, context.isIdle().getAsBoolean());
+            return Response.withoutDigest(false, context.isIdle().getAsBoolean());
         } finally {
             if (query == null || !retainedView.compareAndSet(null, retained)) {
                 closeView(retained);
@@ -121,12 +146,14 @@ final class DigestServer implements AutoCloseable {
                 : null;
     }
 
-    private static Response digestRange(ReadView view, RangeQuery query) {
+    private Response digestRange(ReadView view, RangeQuery query, boolean isPaced) {
         try {
-            return new Response(RangeDigester.digestRange(view, query), false, false);
+            DeferredMeter meter = new DeferredMeter(context.pacer());
+            IndexAuditor.Scan scan = auditor.scanRange(view, query);
+            return new Response(scan.digest(), false, false, scan.audit(), isPaced ? meter.chargeWork() : 0);
         } catch (RuntimeException e) {
             LOG.error("the consistency check cannot read {}: {}", query, OperationException.describeCause(e));
-            return new Response(null, e instanceof StoreException failure && failure.isDamage(), false);
+            return Response.withoutDigest(e instanceof StoreException failure && failure.isDamage(), false);
         }
     }
 

@@ -26,9 +26,19 @@ record OpenFindings(List<Finding> findings) {
 
     /** Removes the findings that a whole scan, which ended at {@code position} and included their nodes, did not repeat. */
     OpenFindings removeResolved(ScanPosition position) {
-        return removeFindings(finding -> finding.keyspaceId() == position.keyspaceId()
+        return removeFindings(finding -> isResolved(finding, position));
+    }
+
+    /** Like {@link #removeResolved}, after a scan that could not find an index mismatch. */
+    OpenFindings removeResolvedDifferences(ScanPosition position) {
+        return removeFindings(
+                finding -> finding.kind() != Finding.Kind.INDEX_MISMATCH && isResolved(finding, position));
+    }
+
+    private static boolean isResolved(Finding finding, ScanPosition position) {
+        return finding.keyspaceId() == position.keyspaceId()
                 && finding.logIndex() <= position.firstLogIndex()
-                && Collections.disjoint(finding.nodes(), position.missedNodes()));
+                && Collections.disjoint(finding.nodes(), position.missedNodes());
     }
 
     /** Moves the protecting findings of a rewritten table to its new keyspaces, and omits the other ones without a keyspace. */

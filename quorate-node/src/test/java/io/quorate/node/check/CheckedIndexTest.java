@@ -46,7 +46,7 @@ class CheckedIndexTest {
     private static List<ScanPosition> replaceKeyspaces(Map<Long, Long> tableIdsByKeyspace, ScanPosition... positions) {
         Map<Long, CheckedIndex> indexes = new HashMap<>();
         tableIdsByKeyspace.forEach((keyspaceId, tableId) ->
-                indexes.put(keyspaceId, new CheckedIndex(keyspaceId, tableId, 0, "shop.items", "PRIMARY")));
+                indexes.put(keyspaceId, new CheckedIndex(keyspaceId, tableId, 0, "shop.items", "PRIMARY", false)));
         return CheckedIndex.replaceDeletedKeyspaces(List.of(positions), indexes);
     }
 }

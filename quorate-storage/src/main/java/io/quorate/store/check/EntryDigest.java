@@ -12,6 +12,12 @@ public record EntryDigest(long entryCount, long checksum) {
         return new EntryDigest(entryCount + 1, checksum + HASHER.hashLongLongToLong(hashBytes(key), hashBytes(value)));
     }
 
+    /** Returns what {@link #addEntry} adds to the checksum, for a key at the start of {@code array} and the value after it. */
+    static long hashEntry(byte[] array, int keyLength, int valueLength) {
+        return HASHER.hashLongLongToLong(
+                HASHER.hashBytesToLong(array, 0, keyLength), HASHER.hashBytesToLong(array, keyLength, valueLength));
+    }
+
     static long hashBytes(byte[] bytes) {
         return HASHER.hashBytesToLong(bytes);
     }

@@ -6,7 +6,8 @@ import io.quorate.base.ByteWriter;
 /**
  * Marks the log index at which the nodes compare their data, or saves the state of the background check.
  *
- * @param viewId names the read view that each node keeps, or is {@link #NO_VIEW}
+ * @param viewId names the read view that each node keeps, or is {@link #NO_VIEW}. From group version 4, a negative id
+ *     also makes each node record the later index changes, for an audit.
  * @param state replaces the metadata record {@link #STATE_KEY} unless it is empty
  */
 public record CheckEntry(long viewId, byte[] state) {

@@ -4,6 +4,7 @@ import io.quorate.cluster.admin.Empty;
 import io.quorate.cluster.admin.Endpoint;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The primary's endpoints for a consistency check. The caller holds the position, so a pass survives failovers. */
 public final class CheckApi {
@@ -32,8 +33,37 @@ public final class CheckApi {
 
     public record Plan(List<ScanPosition> positions) {}
 
-    /** With {@code exhaustive}, every row is compared with its index entries; otherwise a sample is. */
-    public record StepRequest(List<ScanPosition> positions, boolean exhaustive) {}
+    /**
+     * The next keyspaces of a pass. Below group version 4, the primary ignores {@code auditId} and {@code suspects}.
+     *
+     * @param exhaustive whether every row is compared with its index entries, or a sample
+     * @param auditId unless 0, the nodes compare all rows by the sums of hashes that they keep under this id
+     * @param suspects without an audit, the only entries of its keyspaces that need a lookup
+     */
+    public record StepRequest(
+            List<ScanPosition> positions,
+            boolean exhaustive,
+            long auditId,
+            @Nullable Suspects suspects) {
+        public StepRequest(List<ScanPosition> positions, boolean exhaustive) {
+            this(positions, exhaustive, 0, null);
+        }
+    }
+
+    /** The hash buckets in which the rows and the index entries of the table with {@code keyspaceIds} disagree. */
+    public record Suspects(Set<Long> keyspaceIds, Set<Integer> buckets) {}
+
+    public record NodeAudit(String node, Suspects suspects) {}
+
+    /**
+     * What a step has left to the audits.
+     *
+     * @param deferredKeyspaceIds those with a range that was read without lookups
+     * @param openMismatchKeyspaceIds those with an earlier {@code INDEX_MISMATCH} that only lookups can repeat or end
+     * @param audits those that the step has completed
+     */
+    public record AuditProgress(
+            Set<Long> deferredKeyspaceIds, Set<Long> openMismatchKeyspaceIds, List<NodeAudit> audits) {}
 
     /**
      * The outcome of a step.
@@ -41,9 +71,19 @@ public final class CheckApi {
      * @param remaining the positions of the keyspaces that the step did not finish
      * @param ranges the ranges that were compared
      * @param keyspaceSkipped whether a requested keyspace no longer exists, and the step did not follow its table
+     * @param auditProgress null from a primary of release 0.2.0
      */
     public record StepResult(
-            long logIndex, List<ScanPosition> remaining, List<RangeResult> ranges, boolean keyspaceSkipped) {}
+            long logIndex,
+            List<ScanPosition> remaining,
+            List<RangeResult> ranges,
+            boolean keyspaceSkipped,
+            @Nullable AuditProgress auditProgress) {
+        public StepResult(
+                long logIndex, List<ScanPosition> remaining, List<RangeResult> ranges, boolean keyspaceSkipped) {
+            this(logIndex, remaining, ranges, keyspaceSkipped, null);
+        }
+    }
 
     /**
      * The comparison of one key range.

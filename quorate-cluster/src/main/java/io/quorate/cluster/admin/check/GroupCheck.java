@@ -17,7 +17,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one whole pass through the admin API of whichever node is the primary. */
@@ -27,6 +29,8 @@ public final class GroupCheck {
     private static final Duration NODE_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(200);
     private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(10);
+    /** A table whose audits all end without a result is compared by lookups. */
+    private static final int MAX_AUDIT_COUNT = 3;
 
     private final ClusterClient client;
     private final GroupConfig group;
@@ -36,6 +40,7 @@ public final class GroupCheck {
     private final Map<String, Long> confirmedCounts = new HashMap<>();
     private final Set<String> expectedNodes = new HashSet<>();
     private final List<Finding> findings = new ArrayList<>();
+    private final AuditTracker audits = new AuditTracker();
     /** Includes the keyspaces that replaced those of a plan, which the next plan lists again. */
     private final Set<Long> scannedKeyspaceIds = new HashSet<>();
 
@@ -44,6 +49,7 @@ public final class GroupCheck {
     private long logIndex;
     private long rangeCount;
     private long entryCount;
+    private boolean isRescanning;
 
     public GroupCheck(ClusterClient client, GroupConfig group, Deadline deadline, Consumer<String> progressListener) {
         this.client = client;
@@ -54,8 +60,15 @@ public final class GroupCheck {
 
     /** {@code exhaustive} is that of {@link CheckApi.StepRequest}. */
     public CheckReport runPass(boolean exhaustive) {
-        boolean hasScannedAll = PlanSequence.scanKeyspaces(
-                () -> callPrimary(CheckApi.PLAN, Empty.INSTANCE), positions -> scanPositions(positions, exhaustive));
+        long auditId = exhaustive ? createAuditId() : 0;
+        boolean hasScannedPlans = PlanSequence.scanKeyspaces(
+                this::fetchPlan,
+                positions -> scanPositions(
+                        positions.stream()
+                                .filter(position -> !scannedKeyspaceIds.contains(position.keyspaceId()))
+                                .toList(),
+                        next -> new CheckApi.StepRequest(next, exhaustive, auditId, null)));
+        boolean hasScannedAll = rescanTables() && hasScannedPlans;
         List<CheckReport.NodeResult> nodes = comparedCounts.keySet().stream()
                 .map(id -> describeNode(id, hasScannedAll))
                 .toList();
@@ -70,14 +83,35 @@ public final class GroupCheck {
                 findings);
     }
 
-    /** Returns whether no step can have skipped a keyspace. */
-    private boolean scanPositions(List<ScanPosition> positions, boolean exhaustive) {
+    private static long createAuditId() {
+        return ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
+    }
+
+    private CheckApi.Plan fetchPlan() {
+        return callPrimary(CheckApi.PLAN, Empty.INSTANCE);
+    }
+
+    /** Locates what the audits have detected, and repeats those without a result. Returns like {@link #scanPositions}. */
+    private boolean rescanTables() {
+        isRescanning = true;
         boolean hasScannedAll = true;
-        CheckPass pass = new CheckPass(positions.stream()
-                .filter(position -> !scannedKeyspaceIds.contains(position.keyspaceId()))
-                .toList());
+        for (int auditCount = 1; audits.hasDeferredWork(); auditCount++) {
+            for (AuditTracker.Rescan rescan : audits.takeRescans(fetchPlan(), findings)) {
+                long auditId = rescan.suspects() == null && auditCount < MAX_AUDIT_COUNT ? createAuditId() : 0;
+                hasScannedAll &= scanPositions(
+                        rescan.positions(), next -> new CheckApi.StepRequest(next, true, auditId, rescan.suspects()));
+            }
+        }
+        return hasScannedAll;
+    }
+
+    /** Returns whether no step can have skipped a keyspace. */
+    private boolean scanPositions(
+            List<ScanPosition> positions, Function<List<ScanPosition>, CheckApi.StepRequest> requestFactory) {
+        boolean hasScannedAll = true;
+        CheckPass pass = new CheckPass(positions);
         while (!pass.isFinished()) {
-            CheckApi.StepResult step = runStep(new CheckApi.StepRequest(pass.listNextPositions(), exhaustive));
+            CheckApi.StepResult step = runStep(requestFactory.apply(pass.listNextPositions()));
             logIndex = step.logIndex();
             step.ranges().forEach(this::recordRange);
             step.remaining().forEach(position -> scannedKeyspaceIds.add(position.keyspaceId()));
@@ -94,6 +128,9 @@ public final class GroupCheck {
         while (true) {
             CheckApi.StepResult step = callPrimary(CheckApi.STEP, request);
             step.ranges().forEach(range -> range.findings().forEach(this::recordFinding));
+            if (step.auditProgress() != null) {
+                audits.recordProgress(step.auditProgress());
+            }
             if (retryDeadline.isExpired()
                     || step.ranges().stream()
                             .allMatch(range -> range.comparedNodes().containsAll(expectedNodes))) {
@@ -113,15 +150,20 @@ public final class GroupCheck {
     private void reportProgress(CheckPass pass) {
         if (nextProgress.isExpired()) {
             nextProgress = Deadline.after(PROGRESS_INTERVAL);
-            progressListener.accept("checking group=%s entries=%d unfinished_indexes=%d findings=%d"
-                    .formatted(group.name(), entryCount, pass.positions().size(), findings.size()));
+            progressListener.accept("%s group=%s entries=%d unfinished_indexes=%d findings=%d"
+                    .formatted(
+                            isRescanning ? "rescanning" : "checking",
+                            group.name(),
+                            entryCount,
+                            pass.positions().size(),
+                            findings.size()));
         }
     }
 
     private void recordRange(CheckApi.RangeResult range) {
         rangeCount++;
         expectedNodes.retainAll(range.comparedNodes());
-        entryCount += range.entryCount();
+        entryCount += isRescanning ? 0 : range.entryCount();
         range.comparedNodes().forEach(node -> comparedCounts.merge(node, 1L, Long::sum));
         range.confirmedNodes().forEach(node -> confirmedCounts.merge(node, 1L, Long::sum));
     }
