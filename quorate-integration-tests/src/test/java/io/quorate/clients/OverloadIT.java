@@ -273,10 +273,10 @@ class OverloadIT {
                             .isZero();
                 }
             }
-            assertThat(queryLong(
-                            other,
-                            "SELECT COUNT(*) FROM information_schema.PROCESSLIST WHERE INFO LIKE 'SELECT REPEAT%'"))
-                    .isEqualTo(clientCount);
+            // Nothing orders the start of the last scan before this query.
+            String countStalled =
+                    "SELECT COUNT(*) FROM information_schema.PROCESSLIST WHERE INFO LIKE 'SELECT REPEAT%'";
+            Polling.waitUntil("every scan is listed", () -> queryLong(other, countStalled) == clientCount);
         } finally {
             for (SocketClient client : stalledClients) {
                 client.close();
