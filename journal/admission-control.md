@@ -1,6 +1,6 @@
 # Admission control
 
-**Decision: once a backlog of over 512 statements has persisted, a node admits new transactions at a rate just below its measured capacity, and refuses the rest.
+**Decision: once a backlog of over 2,048 statements has persisted, a node admits new transactions at a rate just below its measured capacity, and refuses the rest.
 Statements above 8 KiB are never refused, and wait in a queue of their own.** The goal, 80% of the capacity within a second at 2 and 5 times the capacity, is met only where a refusal is much
 cheaper than a request. For point writes it is not.
 
@@ -28,6 +28,14 @@ of waiting statements from the sum of the delays, so a request costs two clock r
 
 A backlog must last 1.5 s, plus four times the stall that began it, without a falling delay. A run of the main job with such a backlog has already broken its latency limits. Nothing is
 refused for 15 s after a start or a change of the primary, because recovery has taken 11 s.
+
+## The threshold
+
+It was first 512 statements. A review found that a closed loop of 1,200 or 2,000 connections, such as a bulk load or the main job's clients, then got error 1637 in the model.
+The node cannot tell them from a pool that overflows, so the threshold is a trade: 2,048 spares them, and leaves smaller pools without refusals, which did little for them anyway.
+The measured delays can count a statement twice, so the node also needs that many open sessions. Once refusing, it still aims at 512.
+
+Sparing sessions that have never been idle was rejected: a pool that reuses its most recent connection has mostly such sessions when an overload begins.
 
 ## The limit of refusing
 

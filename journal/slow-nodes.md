@@ -46,6 +46,11 @@ No unit test or simulation had that case, because their loads were our own guess
 
 The same run then had no slow node and no switchover.
 
+That was not enough. At a load average of 130 on 32 cores, a primary without any fault handed over to a node of the same host, with delays of 17% against 3%. An integration test saw two such moves, at 25%.
+The host had 1.6 to 2.6 idle cores on average, and bursts in between. Time in the run queue, from `/proc/thread-self/schedstat`, now counts only while under 0.4 cores are idle within the node's affinity and quota.
+A stopped process, a used-up quota and a neighbor that takes all cores still count. Higher thresholds would instead have missed the pause of 200 ms in every second.
+The quota was read only at the root of control groups of version 2, so that of a systemd unit looked like whole cores. Every level of both versions is now read.
+
 The limit for reads was first 0.5. A disk of 400 reads/s, which the process's counters showed as 800, then passed only beside a peer of 0.6 ms, and one handover came 3 s late.
 Equal volumes that are capped far below 3,000 reads/s still look unequal under overload; only the bounds on the rate limit those moves.
 
