@@ -30,10 +30,6 @@
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <test.jvm.options>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx3g</test.jvm.options>
-    <!-- A busy test host can delay one node more than its peers, and only tests that enable the detection expect a switchover. -->
-    <test.server.options>-Dquorate.slow.node.detection=false</test.server.options>
-    <!-- The default if the variable is not set. -->
-    <env.QUORATE_JAVA_OPTIONS/>
     <test.fork.count>1</test.fork.count>
     <integration.fork.count>1</integration.fork.count>
   </properties>

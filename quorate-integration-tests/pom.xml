@@ -171,9 +171,6 @@
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
           <argLine>${test.jvm.options}</argLine>
-          <environmentVariables>
-            <QUORATE_JAVA_OPTIONS>${test.server.options} ${env.QUORATE_JAVA_OPTIONS}</QUORATE_JAVA_OPTIONS>
-          </environmentVariables>
           <forkCount>${integration.fork.count}</forkCount>
           <!-- Precedes the modules' jars, so that the tests start their processes from the jar that is released. -->
           <classesDirectory>${distribution.directory}/quorate.jar</classesDirectory>

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.node.DiskFaultInjector;
 import io.quorate.node.DiskFaultInjector.Fault;
-import io.quorate.node.health.HealthMonitor;
 import io.quorate.testing.ClusterFixture;
 import io.quorate.testing.Polling;
 import io.quorate.testing.SeededDefect;
@@ -33,10 +32,7 @@ class SlowNodeIT {
             "io.quorate.platform.ProcessLoadSampler", "Math.min(capacity, used + idle)", "used + capacity");
 
     @RegisterExtension
-    final ClusterFixture cluster = new ClusterFixture(1)
-            .withRouters(1)
-            .withDefects(IGNORE_HOST, ASSUME_IDLE_HOST)
-            .withJvmOptions("-D" + HealthMonitor.DETECTION_PROPERTY + "=true");
+    final ClusterFixture cluster = new ClusterFixture(1).withRouters(1).withDefects(IGNORE_HOST, ASSUME_IDLE_HOST);
 
     private final RouterClient router = new RouterClient(cluster);
     private String slowNode;
