@@ -20,7 +20,19 @@ import org.jspecify.annotations.Nullable;
 public final class SortKeys {
     private SortKeys() {}
 
-    /** Returns the key for ORDER BY, GROUP BY and DISTINCT. */
+    /** Returns the key for SELECT DISTINCT and UNION, which need no order and so accept JSON values. */
+    public static Expression createEqualityKey(Expression operand) {
+        if (operand.getKind() != TypeKind.JSON) {
+            return createKey(operand);
+        }
+        return operand.mapValue(ColumnType.of(TypeKind.LONGBLOB), (value, context) -> {
+            JsonValue document = JsonValue.of((Text) value);
+            ValueAccounting.reserveForBuffer(document.getByteLength(), context);
+            return new Binary(document.createEqualityKey());
+        });
+    }
+
+    /** Returns the key for ORDER BY, GROUP BY and aggregates. */
     public static Expression createKey(Expression operand) {
         Conversions.refuseJson(operand, "sorting and grouping JSON values");
         ColumnType type = operand.type();

@@ -54,16 +54,20 @@ final class PatternMatching {
     }
 
     static Expression bindRegularExpression(FunctionCall call) {
-        if (call.arguments().size() > 2) {
-            throw SqlException.unsupported("REGEXP_LIKE with a match type");
+        Object matchType = call.arguments().size() == 2 ? Text.of("") : call.findLiteral(2);
+        if (!(matchType instanceof Text text && text.toString().matches("[ci]*+"))) {
+            throw SqlException.unsupported("REGEXP_LIKE with a match type other than a literal of 'c' and 'i'");
         }
-        Collation collation = call.mergeCollations(call.arguments());
+        Collation collation = call.mergeCollations(call.arguments().subList(0, 2));
+        // The last flag applies.
+        String flags = text.toString();
+        boolean ignoresCase = flags.isEmpty() ? collation.isCaseInsensitive() : flags.endsWith("i");
         return bindMatch(
                 call,
                 collation,
                 RegularExpression.class,
                 (pattern, _) -> RegularExpression.compilePattern(
-                        checkEncoding(pattern, collation), collation.isCaseInsensitive()),
+                        checkEncoding(pattern, collation), ignoresCase),
                 (pattern, subject, context) -> pattern.matches(checkEncoding(subject, collation), context));
     }
 

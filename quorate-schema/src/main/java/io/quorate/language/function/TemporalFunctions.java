@@ -26,6 +26,7 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.YearMonth;
 import java.time.ZoneId;
@@ -123,6 +124,7 @@ public final class TemporalFunctions {
                         ColumnType.BIGINT,
                         arguments -> countDays(arguments.getDateTime(0)) - countDays(arguments.getDateTime(1)),
                         DATETIME));
+        registry.define("MAKEDATE", 2, call -> call.bindFunction(ColumnType.DATE, TemporalFunctions::createDate, INTEGER));
         registry.define("TIMEDIFF", 2, TemporalFunctions::bindTimeDifference);
         registry.define(
                 "TIME_TO_SEC",
@@ -222,6 +224,18 @@ public final class TemporalFunctions {
         return Duration.ofSeconds(
                 rounded.longValue(),
                 rounded.remainder(BigDecimal.ONE).movePointRight(NANO_DIGITS).longValue());
+    }
+
+    /** Returns the result of MAKEDATE. A year below 100 is one from 1970 to 2069. */
+    private static @Nullable LocalDate createDate(Arguments arguments) {
+        int year = arguments.getInt(0);
+        int dayOfYear = arguments.getInt(1);
+        if (year < 0 || year > Temporals.MAX_YEAR || dayOfYear < 1) {
+            return null;
+        }
+        LocalDate date = LocalDate.ofYearDay(year < 100 ? Temporals.addCentury(year) : year, 1)
+                .plusDays(dayOfYear - 1L);
+        return date.getYear() > Temporals.MAX_YEAR ? null : date;
     }
 
     private static long countDays(LocalDateTime dateTime) {

@@ -1,7 +1,11 @@
 package io.quorate.language.json;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import io.quorate.schema.value.JsonText;
 import io.quorate.schema.value.Text;
+import java.io.ByteArrayOutputStream;
+import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
@@ -119,6 +123,25 @@ public final class JsonValue {
             openCount += change;
         }
         return maxDepth;
+    }
+
+    /** Returns the text with one spelling for each number. Two values have the same key if and only if they compare as equal. */
+    public byte[] createEqualityKey() {
+        ByteArrayOutputStream key = new ByteArrayOutputStream(getByteLength());
+        int next;
+        for (int offset = start; offset < end; offset = next) {
+            next = skipToken(offset);
+            if (document[offset] == '-' || Character.isDigit(document[offset])) {
+                while (next < end && document[next] != ',' && getDepthChange(next) == 0) {
+                    next++;
+                }
+                BigDecimal number = new BigDecimal(new String(document, offset, next - offset, US_ASCII));
+                key.writeBytes(number.stripTrailingZeros().toString().getBytes(US_ASCII));
+            } else {
+                key.write(document, offset, next - offset);
+            }
+        }
+        return key.toByteArray();
     }
 
     private boolean isKey() {

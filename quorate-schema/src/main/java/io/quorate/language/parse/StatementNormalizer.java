@@ -57,6 +57,7 @@ public final class StatementNormalizer {
                 "UNIX_TIMESTAMP",
                 "TIMEDIFF",
                 "CONVERT_TZ",
+                "REGEXP_LIKE",
                 "JSON_VALUE");
 
         private final String keywords;

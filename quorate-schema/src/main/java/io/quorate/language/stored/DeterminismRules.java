@@ -69,6 +69,9 @@ record DeterminismRules(TableDefinition table, ConversionVersion version) {
                 checkConstantOperands(function, node.getChildren());
             }
             if (function.equals("REGEXP_LIKE")) {
+                if (node.getChildren().size() > 2) {
+                    throw StoredFunctions.createUnsupportedError("REGEXP_LIKE with a match type");
+                }
                 checkRegularExpression(
                         node.getChildren().getFirst(), node.getChildren().getLast());
             }

@@ -94,7 +94,7 @@ public sealed interface PlanNode extends RowSource
                     input,
                     IntStream.range(0, types.size())
                             .mapToObj(position ->
-                                    SortKeys.createKey(Expression.ofColumn(types.get(position), true, position)))
+                                    SortKeys.createEqualityKey(Expression.ofColumn(types.get(position), true, position)))
                             .toList());
         }
 
