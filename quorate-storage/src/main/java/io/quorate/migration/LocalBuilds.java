@@ -148,6 +148,10 @@ public final class LocalBuilds implements AutoCloseable {
         builds.forEach((buildId, build) -> build.setDeferred(buildIds.contains(buildId)));
     }
 
+    public Pacer getPacer() {
+        return pacer;
+    }
+
     public BuildSpeed getSpeed() {
         return speed;
     }

@@ -9,6 +9,7 @@ import io.quorate.migration.Migration;
 import io.quorate.migration.MigrationEntry;
 import io.quorate.migration.Stage;
 import io.quorate.migration.cutover.MigrationController;
+import io.quorate.migration.pacing.Pacer;
 import io.quorate.migration.shadow.Conflict;
 import io.quorate.node.migration.ForeignKeyValidation.State;
 import io.quorate.store.ReadView;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs the batches of a {@link ForeignKeyValidation} on the primary, under the controls of its migration. Thread-safe. */
+/** Runs the batches of a {@link ForeignKeyValidation} on the primary, under the controls of its migration and the node's {@link Pacer}. Thread-safe. */
 final class PacedValidation {
     private static final Logger LOG = LoggerFactory.getLogger(PacedValidation.class);
 
@@ -129,14 +130,24 @@ final class PacedValidation {
         if (state != State.INCOMPLETE) {
             return createDelay(IDLE_DELAY);
         }
-        // A scan waits as long as it has worked, and so takes half of one processor. The log must be read at its own
-        // rate.
-        long batchNanos = System.nanoTime() - startNanos;
-        long entryCount = Math.max(0, scannedEntryCount - previousCount);
+        return createDelay(chargeBatch(
+                services.builds().getPacer(),
+                scannedEntryCount - previousCount,
+                maxRowsPerSecond,
+                startNanos,
+                System.nanoTime()));
+    }
+
+    /** Returns the delay after a batch that has scanned {@code entryCount} entries. Its time includes the waits for the disk. */
+    static Duration chargeBatch(Pacer pacer, long entryCount, long maxRowsPerSecond, long startNanos, long endNanos) {
+        if (entryCount <= 0) {
+            // The log must be read at its own rate.
+            return Duration.ofMillis(1);
+        }
+        long batchNanos = endNanos - startNanos;
         long limitedNanos =
                 maxRowsPerSecond == 0 ? 0 : TimeUnit.SECONDS.toNanos(entryCount) / maxRowsPerSecond - batchNanos;
-        return createDelay(
-                entryCount == 0 ? Duration.ofMillis(1) : Duration.ofNanos(Math.max(batchNanos, limitedNanos)));
+        return Duration.ofNanos(Math.max(pacer.chargeWork(batchNanos, endNanos), limitedNanos));
     }
 
     private void recordState(State result) {
