@@ -18,6 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ForeignKeyLockingTest extends EngineTestBase {
     private static final String CREATE_CHILD =
             "CREATE TABLE child (id INT PRIMARY KEY, parent INT, FOREIGN KEY (parent) REFERENCES t (id) %s)";
+    private static final String LOCK_PARENT = "SELECT id FROM t WHERE id = 1 FOR UPDATE NOWAIT";
 
     private void createChild(String action) {
         engine.raiseGroupVersion();
@@ -63,6 +64,32 @@ class ForeignKeyLockingTest extends EngineTestBase {
         // The waiting insertion has no row that this cascade could wait for.
         first.executeAll("DELETE FROM t WHERE id = 1", end);
         assertThat(getSummary(insertion)).isEqualTo(expectedReply);
+    }
+
+    /** Until the child is written, only the lock on the parent makes the deletion wait. */
+    @ParameterizedTest
+    @ValueSource(strings = {"REPEATABLE READ", "READ COMMITTED"})
+    void keepsParentLockedWhileChildWaitsForItsOwnKey(String isolation) {
+        createChild("");
+        first.executeAll("BEGIN", "INSERT INTO child VALUES (1, NULL)");
+        second.executeAll("SET SESSION TRANSACTION ISOLATION LEVEL " + isolation);
+        CompletableFuture<TestSession.Reply> insertion = second.startStatement("INSERT INTO child VALUES (1, 1)");
+        waitForLockWait(2);
+        String lockReply = third.execute(LOCK_PARENT);
+        first.executeAll("ROLLBACK");
+        assertThat(getSummary(insertion)).isEqualTo("ok 1");
+        assertThat(lockReply).isEqualTo("error 3572");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"REPEATABLE READ", "READ COMMITTED"})
+    void keepsParentLockedUntilTransactionEnds(String isolation) {
+        createChild("");
+        first.executeAll(
+                "SET SESSION TRANSACTION ISOLATION LEVEL " + isolation, "BEGIN", "INSERT INTO child VALUES (1, 1)");
+        assertThat(second.execute(LOCK_PARENT)).isEqualTo("error 3572");
+        first.executeAll("ROLLBACK");
+        assertThat(second.execute(LOCK_PARENT)).isEqualTo("1");
     }
 
     @Test

@@ -71,6 +71,21 @@ class UniqueKeyFilterTest {
     }
 
     @Test
+    void hasTheKeysThatWereAppliedDuringTheScan() {
+        while (countFalsePositives() > SAMPLE_KEY_COUNT / 10) {
+            // A scan starts at a write and needs this monitor to end, so it cannot see the second group of rows.
+            synchronized (fixture.getStore().getKeyFilters()) {
+                insertRows(10);
+                applyInserts(10);
+            }
+            waitForBuildStep();
+        }
+        fixture.getStore().getApplier().writeBatch();
+
+        assertNoFalseNegatives();
+    }
+
+    @Test
     void buildsAgainAfterARestartDuringAScan() {
         insertUntilFiltered();
         insertRows(50_000);

@@ -68,6 +68,12 @@ class AlterTableTest {
                 .isEqualTo(expectedIndexNames);
     }
 
+    @ParameterizedTest
+    @CsvSource({"ADD c INT REFERENCES other (id), 0", "ADD FOREIGN KEY (customer_id) REFERENCES other (id), 1"})
+    void addsForeignKeyOnlyForTableConstraint(String actions, int expectedKeyCount) {
+        assertThat(planTarget(actions).foreignKeys()).hasSize(expectedKeyCount);
+    }
+
     @Test
     void fixesCurrentTimestampOfExistingRows() {
         assertThat(planTarget("ADD created_at DATETIME(3) NOT NULL DEFAULT NOW(3)")
