@@ -97,6 +97,11 @@ public record ColumnChange(Column source, Column target) {
         return getKeyEffect() == KeyEffect.SAME_BYTES;
     }
 
+    /** Returns whether a row can get another key in this column, by its conversion or by a new way to generate it. */
+    public boolean mayChangeKeys() {
+        return !keepsKeys() || addsAutoIncrement() || !source.findExpression().equals(target.findExpression());
+    }
+
     KeyEffect getKeyEffect() {
         ColumnType from = source.type();
         ColumnType to = target.type();

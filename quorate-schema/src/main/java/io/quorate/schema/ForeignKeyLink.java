@@ -72,6 +72,36 @@ public record ForeignKeyLink(
         return parent.getIndexColumns(parent.indexes().get(parentIndex));
     }
 
+    /** Throws error 1829 unless {@code changedParent} has every referenced column. Another column of that name does not count. */
+    public void checkReferencedColumnsKept(TableDefinition changedParent) {
+        for (Column column : listParentColumns()) {
+            if (changedParent.findColumnById(column.id()).isEmpty()) {
+                throw new SqlException(
+                        ErrorCode.DROP_REFERENCED_COLUMN,
+                        "Cannot drop column '%s': needed in a foreign key constraint '%s' of table '%s'"
+                                .formatted(column.name(), key.name(), child.name()));
+            }
+        }
+    }
+
+    /** Throws error 1833 if a row can have other referenced values in {@code changedParent}, which must have those columns. */
+    public void checkReferencedValuesKept(TableDefinition changedParent) {
+        for (Column column : listParentColumns()) {
+            Column changed = changedParent.findColumnById(column.id()).orElseThrow();
+            if (new ColumnChange(column, changed).mayChangeKeys()
+                    || new TableChange(parent, changedParent).computesColumn(column.id())) {
+                throw createReferencedChangeError(column);
+            }
+        }
+    }
+
+    public SqlException createReferencedChangeError(Column column) {
+        return new SqlException(
+                ErrorCode.CHANGE_REFERENCED_COLUMN,
+                "Cannot change column '%s': used in a foreign key constraint '%s' of table '%s'"
+                        .formatted(column.name(), key.name(), child.getQualifiedName()));
+    }
+
     public boolean isSelfReference() {
         return key.referencesTable(child);
     }

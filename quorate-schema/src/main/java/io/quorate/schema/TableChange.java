@@ -121,6 +121,15 @@ public record TableChange(TableDefinition source, TableDefinition target) {
                 .toList();
     }
 
+    /** Returns the target's foreign keys that its rows may violate: the added ones, and those with a column that is computed again. */
+    public List<ForeignKey> listUnprovenForeignKeys() {
+        List<ForeignKey> addedKeys = listAddedForeignKeys();
+        return target.foreignKeys().stream()
+                .filter(key ->
+                        addedKeys.contains(key) || key.columnIds().stream().anyMatch(this::computesColumn))
+                .toList();
+    }
+
     /** Returns the target's foreign keys whose names the table did not have in the target's database. */
     public List<ForeignKey> listForeignKeysWithNewNames() {
         return target.foreignKeys().stream()
@@ -276,7 +285,7 @@ public record TableChange(TableDefinition source, TableDefinition target) {
         return new TableChange(target, restored).planTarget(false);
     }
 
-    private boolean computesColumn(int columnId) {
+    boolean computesColumn(int columnId) {
         return target.findColumnById(columnId).filter(Column::isGenerated).isPresent()
                 && findChangedExpressions().computesColumn(columnId);
     }

@@ -113,7 +113,7 @@ public record MigrationSpec(
     public List<ForeignKey> listValidatedKeys(MigrationPlan plan) {
         return foreignKeyMode == ForeignKeyMode.UNCHECKED
                 ? List.of()
-                : new TableChange(plan.source(), plan.target()).listAddedForeignKeys();
+                : new TableChange(plan.source(), plan.target()).listUnprovenForeignKeys();
     }
 
     /** Returns whether {@code other} asks for the same change of the same table. */

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.quorate.base.ByteReader;
 import io.quorate.base.ByteWriter;
+import io.quorate.schema.ForeignKeyLink;
+import io.quorate.schema.ForeignKeyMode;
 import io.quorate.store.Applier;
 import io.quorate.store.ApplyResult;
 import io.quorate.store.Batch;
@@ -192,6 +194,7 @@ public final class StoredMigrations implements EntryHandler, MigrationEnvironmen
     @Override
     public long cutOver(Stage.Running stage) {
         MigrationPlan plan = stage.plan();
+        checkChildren(plan);
         long formerCounter = store.getNextAutoIncrement(plan.source().id());
         long autoIncrement = stagesWrites ? plan.autoIncrement() : AutoIncrementStart.computeValue(store, plan);
         if (stagesWrites) {
@@ -219,6 +222,23 @@ public final class StoredMigrations implements EntryHandler, MigrationEnvironmen
             CounterHistory.recordCutOver(store, stateMachine.getMigrations(), plan, formerCounter);
         }
         return applier.getCatalog().getSchemaVersion();
+    }
+
+    /** Throws {@code SqlException} if {@code plan} would leave orphans in a table that has referenced its source since the start. */
+    private void checkChildren(MigrationPlan plan) {
+        boolean checksValues = stateMachine
+                .getMigrations()
+                .findQueueHead(plan.source().id())
+                .filter(migration -> migration.spec().foreignKeyMode() != ForeignKeyMode.UNCHECKED)
+                .isPresent();
+        for (ForeignKeyLink link : applier.getCatalog().listLinksTo(plan.source())) {
+            if (!link.isSelfReference()) {
+                link.checkReferencedColumnsKept(plan.target());
+                if (checksValues) {
+                    link.checkReferencedValuesKept(plan.target());
+                }
+            }
+        }
     }
 
     @Override

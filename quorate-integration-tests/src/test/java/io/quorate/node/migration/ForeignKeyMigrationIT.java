@@ -97,6 +97,22 @@ class ForeignKeyMigrationIT {
         }
     }
 
+    /** The cut-over waits for the table lock, and starts as soon as the orphan is committed. */
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {"children | INSERT INTO children VALUES (0, -1, 0)", "parents | DELETE FROM parents WHERE id = 7"})
+    void rollsBackAtAnOrphanThatIsCommittedJustBeforeTheCutOver(String table, String write) throws SQLException {
+        startMigration(ADD_KEY, "--postpone-cut-over", "--wait");
+        try (Connection connection = CLUSTER.connectToPrimary("g1")) {
+            executeSql(connection, "USE " + id, "SET autocommit = 0", "LOCK TABLES " + table + " WRITE", write);
+            runControl("complete");
+            executeSql(connection, "UNLOCK TABLES");
+        }
+
+        assertThat(waitForState(State.ROLLED_BACK).error()).contains("1452");
+    }
+
     @Test
     void continuesAfterAFailoverAndFindsAnOrphanBehindTheScan() throws SQLException {
         executeOnPrimary("ALTER TABLE children ADD KEY (parent)");
@@ -141,6 +157,41 @@ class ForeignKeyMigrationIT {
         executeOnPrimary("CREATE TABLE later (a INT, FOREIGN KEY (a) REFERENCES children (parent))");
         runControl("complete");
         assertThat(waitForState(State.ROLLED_BACK).error()).contains("6125");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "DROP parent, ADD parent INT UNIQUE | 1829",
+                "DROP parent, CHANGE note parent INT | 1829",
+                "MODIFY parent INT AS (-id) STORED | 1833"
+            })
+    void rollsBackARewriteThatChangesTheValuesOfANewlyReferencedColumn(String clauses, String expectedCode)
+            throws SQLException {
+        executeOnPrimary(
+                "UPDATE children SET note = -id", "ALTER TABLE children ADD UNIQUE (parent), ADD UNIQUE (note)");
+        startMigration(clauses, "--accept-data-loss", "--postpone-cut-over", "--wait");
+        executeOnPrimary(
+                "CREATE TABLE later (a INT, FOREIGN KEY (a) REFERENCES children (parent))",
+                "INSERT INTO later VALUES (7)");
+        runControl("complete");
+        assertThat(waitForState(State.ROLLED_BACK).error()).contains(expectedCode);
+    }
+
+    @Test
+    void leavesNoOrphanWhenTheOperandOfAGeneratedKeyColumnIsRounded() throws SQLException {
+        String columns = "price DECIMAL(5,1), code INT AS (price * 10) STORED";
+        executeOnPrimary(
+                "CREATE TABLE codes (" + columns + " UNIQUE)",
+                "CREATE TABLE uses (" + columns + ", FOREIGN KEY (code) REFERENCES codes (code))",
+                "INSERT INTO codes (price) VALUES (1.5)",
+                "INSERT INTO uses (price) VALUES (1.5)");
+
+        assertSqlError(1452, () -> executeOnPrimary("ALTER TABLE uses MODIFY price DECIMAL(5,0)"));
+        assertSqlError(1833, () -> executeOnPrimary("ALTER TABLE codes MODIFY price DECIMAL(5,0)"));
+        executeOnPrimary("INSERT INTO codes (price) VALUES (2)", "ALTER TABLE uses MODIFY price DECIMAL(5,0)");
+        assertSqlError(1451, () -> executeOnPrimary("DELETE FROM codes WHERE code = 20"));
     }
 
     @Test

@@ -266,7 +266,8 @@ public final class ParameterDerivation {
             case "DIV" -> Role.DIVIDED;
             case "&", "|", "^" -> Role.COMBINED_BITS;
             case "~", "BIT_COUNT", "<<", ">>" -> index == 0 ? Role.BITS : Role.INTEGER;
-            case "AND", "OR", "XOR", "NOT", "IS TRUE", "IS FALSE", "SPACE", "LAST_INSERT_ID", "MAKEDATE" -> Role.INTEGER;
+            case "AND", "OR", "XOR", "NOT", "IS TRUE", "IS FALSE", "SPACE", "LAST_INSERT_ID", "MAKEDATE" ->
+                Role.INTEGER;
             case "ROUND", "TRUNCATE" -> index == 0 ? Role.DECIMAL : Role.INTEGER;
             case "SIGN", "POW", "POWER", "EXP", "SQRT", "LN", "LOG", "LOG10", "SLEEP" -> Role.DOUBLE;
             case "FROM_UNIXTIME", "SEC_TO_TIME" -> index == 0 ? Role.DECIMAL : Role.STRING;

@@ -66,8 +66,7 @@ final class PatternMatching {
                 call,
                 collation,
                 RegularExpression.class,
-                (pattern, _) -> RegularExpression.compilePattern(
-                        checkEncoding(pattern, collation), ignoresCase),
+                (pattern, _) -> RegularExpression.compilePattern(checkEncoding(pattern, collation), ignoresCase),
                 (pattern, subject, context) -> pattern.matches(checkEncoding(subject, collation), context));
     }
 

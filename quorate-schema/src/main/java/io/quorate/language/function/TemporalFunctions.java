@@ -124,7 +124,8 @@ public final class TemporalFunctions {
                         ColumnType.BIGINT,
                         arguments -> countDays(arguments.getDateTime(0)) - countDays(arguments.getDateTime(1)),
                         DATETIME));
-        registry.define("MAKEDATE", 2, call -> call.bindFunction(ColumnType.DATE, TemporalFunctions::createDate, INTEGER));
+        registry.define(
+                "MAKEDATE", 2, call -> call.bindFunction(ColumnType.DATE, TemporalFunctions::createDate, INTEGER));
         registry.define("TIMEDIFF", 2, TemporalFunctions::bindTimeDifference);
         registry.define(
                 "TIME_TO_SEC",

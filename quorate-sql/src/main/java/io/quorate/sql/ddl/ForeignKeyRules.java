@@ -145,14 +145,7 @@ public record ForeignKeyRules(Catalog catalog, GroupVersion groupVersion, Foreig
 
     /** {@code key}, {@code child} and {@code parent} are the parts of {@code link} after the change. */
     private void checkKeptLink(ForeignKeyLink link, ForeignKey key, TableDefinition child, TableDefinition parent) {
-        for (Column column : link.listParentColumns()) {
-            if (parent.findColumnById(column.id()).isEmpty()) {
-                throw new SqlException(
-                        ErrorCode.DROP_REFERENCED_COLUMN,
-                        "Cannot drop column '%s': needed in a foreign key constraint '%s' of table '%s'"
-                                .formatted(column.name(), key.name(), child.name()));
-            }
-        }
+        link.checkReferencedColumnsKept(parent);
         IndexDefinition parentIndex = link.parent().indexes().get(link.parentIndex());
         if (ForeignKeyLink.findParentIndex(parent, parentIndex.columnIds(), -1) < 0) {
             throw createNeededIndexError(parentIndex);
@@ -163,11 +156,11 @@ public record ForeignKeyRules(Catalog catalog, GroupVersion groupVersion, Foreig
         }
         findRefusedColumn(link, link.listParentColumns(), changed.listParentColumns())
                 .ifPresent(column -> {
-                    throw new SqlException(
-                            ErrorCode.CHANGE_REFERENCED_COLUMN,
-                            "Cannot change column '%s': used in a foreign key constraint '%s' of table '%s'"
-                                    .formatted(column.name(), key.name(), child.getQualifiedName()));
+                    throw link.createReferencedChangeError(column);
                 });
+        if (mode != ForeignKeyMode.UNCHECKED) {
+            link.checkReferencedValuesKept(parent);
+        }
         findRefusedColumn(link, link.listChildColumns(), changed.listChildColumns())
                 .ifPresent(column -> {
                     throw new SqlException(
@@ -186,14 +179,11 @@ public record ForeignKeyRules(Catalog catalog, GroupVersion groupVersion, Foreig
 
     /** A column that keeps its keys keeps every reference. MySQL also refuses each change that needs its COPY algorithm, but has no widened key. */
     private boolean isRefused(ForeignKeyLink link, ColumnChange change) {
-        boolean mayChangeKeys = !change.keepsKeys()
-                || change.addsAutoIncrement()
-                || !change.source().findExpression().equals(change.target().findExpression());
         return switch (mode) {
             case UNCHECKED -> false;
-            case OPERATOR -> mayChangeKeys;
+            case OPERATOR -> change.mayChangeKeys();
             case CHECKED ->
-                mayChangeKeys
+                change.mayChangeKeys()
                         || !(link.isWidened()
                                 || CopyAlgorithm.keepsStorage(
                                         change.source().type(), change.target().type()));

@@ -93,8 +93,8 @@ public sealed interface PlanNode extends RowSource
             return new Distinct(
                     input,
                     IntStream.range(0, types.size())
-                            .mapToObj(position ->
-                                    SortKeys.createEqualityKey(Expression.ofColumn(types.get(position), true, position)))
+                            .mapToObj(position -> SortKeys.createEqualityKey(
+                                    Expression.ofColumn(types.get(position), true, position)))
                             .toList());
         }
 
