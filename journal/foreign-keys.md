@@ -10,7 +10,7 @@
 | Names, changed without a new layout version | The history keeps one definition for each version, so old events would change their size. |
 | **Names, and the catalog rewrites the children** | Chosen. `CatalogEditor` follows a rename, and checks every affected key at apply. The children's commits are held, and a child's migration delays or refuses the change, because its plan has the old names. |
 
-The check at apply is what stops a rewrite that drops an index which a newer child needs.
+The check at apply is what stops a rewrite that drops an index which a newer child needs. It first compared only names and types, which [left orphans](checks/foreign-keys.md#found-and-fixed).
 
 ## Enforcement
 
@@ -35,7 +35,7 @@ One difference is kept: InnoDB left the `CHAR` child of a deleted `VARCHAR` pare
 
 The primary scans the child's index in its finished shadow table, which has the converted values in key order. Each batch opens a new view, after checking the keys that the log's entries have referenced or
 removed. An orphan keeps the position where it is, so waiting for a repair needs no memory. The checkpoint is that position and a log index. The cut-over holds the parents too, and checks the last entries.
-A control at first deleted the checkpoint, as it does that of a numbering, so a pause and a failover restarted the scan. The scan takes half of one processor and does not heed the latency signals.
+A control at first deleted the checkpoint, as it does that of a numbering, so a pause and a failover restarted the scan. The scan at first took half of one processor beside the builds' budget; it now charges its time to the pacer.
 
 ## Widening
 
