@@ -56,6 +56,13 @@ public final class ArchiveService implements AutoCloseable {
                         Thread::startVirtualThread,
                         (_, request) -> Json.MAPPER.writeValueAsBytes(backupWriter.answerRequest(
                                 Json.MAPPER.readValue(request, BaseBackupWriter.Request.class))));
+        PeerUploadServer uploads = new PeerUploadServer(host, settings -> host.openArchive(openAccess(settings)));
+        host.network()
+                .serveRequests(
+                        PeerUploadServer.SERVICE,
+                        Thread::startVirtualThread,
+                        (_, request) -> Json.MAPPER.writeValueAsBytes(
+                                uploads.answerRequest(Json.MAPPER.readValue(request, PeerUploadServer.Request.class))));
         routes.addEndpoint(
                 ArchiveApi.ENABLE,
                 request -> PrimaryRequests.runOnPrimary(host.commits(), epoch -> enableArchive(epoch, request)));

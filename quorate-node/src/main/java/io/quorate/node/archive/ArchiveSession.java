@@ -46,7 +46,7 @@ final class ArchiveSession implements AutoCloseable {
         this.settings = settings;
         this.archive = archive;
         long groupId = host.groupId().getAsLong();
-        log = new LogArchiver(host, archive, groupId, epoch, this::isActive);
+        log = new LogArchiver(host, archive, settings, groupId, epoch, this::isActive);
         backups = new BackupScheduler(
                 host, new BackupScheduler.Context(archive, settings, groupId, this::isActive), log, localWriter);
         uploadTask = startTask("archive the log", UPLOAD_INTERVAL, () -> {

@@ -1,27 +1,11 @@
 package io.quorate.node.archive;
 
-import io.quorate.base.ByteReader;
 import io.quorate.base.Deadline;
-import io.quorate.base.OperationException;
 import io.quorate.log.CommittedLogReader;
 import io.quorate.node.archive.format.Archive;
-import io.quorate.node.archive.format.ArchivedEntry;
-import io.quorate.node.archive.format.ChangeSummary;
-import io.quorate.node.archive.format.SegmentCodec;
-import io.quorate.node.changes.ChangeReader;
-import io.quorate.platform.Threads;
-import io.quorate.replication.EntryKind;
-import io.quorate.replication.LogEntry;
-import io.quorate.store.LogHistory;
-import io.quorate.store.ReadView;
-import io.quorate.store.payload.PayloadKind;
 import io.quorate.store.payload.RetentionHold;
-import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,15 +19,13 @@ final class LogArchiver {
 
     private static final Logger LOG = LoggerFactory.getLogger(LogArchiver.class);
     private static final Duration HOLD_INTERVAL = Duration.ofSeconds(10);
-    private static final Duration SYNC_POLL_INTERVAL = Duration.ofMillis(10);
-    private static final int READ_BYTES = 256 << 10;
 
     private final ArchiveHost host;
     private final long epoch;
     private final BooleanSupplier isActive;
-    private final SegmentCodec segment;
+    private final SegmentUploader uploader;
+    private final PeerUploadClient peers;
 
-    private @Nullable CommittedLogReader reader;
     private Deadline holdDeadline = Deadline.after(Duration.ZERO);
     private boolean isHoldOutdated = true;
 
@@ -53,11 +35,18 @@ final class LogArchiver {
     private volatile long completeNanos = System.nanoTime();
 
     /** {@code isActive} is false once the node is no longer the primary of {@code epoch}, or the settings have changed. */
-    LogArchiver(ArchiveHost host, Archive archive, long groupId, long epoch, BooleanSupplier isActive) {
+    LogArchiver(
+            ArchiveHost host,
+            Archive archive,
+            ArchiveSettings settings,
+            long groupId,
+            long epoch,
+            BooleanSupplier isActive) {
         this.host = host;
         this.epoch = epoch;
         this.isActive = isActive;
-        segment = new SegmentCodec(archive, groupId);
+        uploader = new SegmentUploader(host, archive, groupId, isActive);
+        peers = new PeerUploadClient(host, archive, settings, groupId);
         RetentionHold hold = host.store().getRetentionHolds().get(HOLD_NAME);
         runStartIndex = hold == null ? host.store().getAppliedIndex() : hold.index();
         archivedIndex = runStartIndex;
@@ -91,15 +80,11 @@ final class LogArchiver {
         commitHoldIfDue();
         long startNanos = System.nanoTime();
         long lastIndex = host.store().getAppliedIndex();
-        try {
-            while (archivedIndex < lastIndex && isActive.getAsBoolean()) {
-                uploadSegment(lastIndex);
-                commitHoldIfDue();
-            }
-            completeNanos = startNanos;
-        } finally {
-            segment.discardEntries();
+        while (archivedIndex < lastIndex && isActive.getAsBoolean()) {
+            uploadSegment(lastIndex);
+            commitHoldIfDue();
         }
+        completeNanos = startNanos;
     }
 
     private void commitHoldIfDue() {
@@ -111,72 +96,24 @@ final class LogArchiver {
     }
 
     private void uploadSegment(long lastIndex) {
-        if (reader == null || reader.getNextIndex() != archivedIndex + 1) {
-            reader = host.logReaders().apply(archivedIndex + 1);
-        }
-        CommittedLogReader log = reader;
         try {
-            while (log.getNextIndex() <= lastIndex && !segment.isFull()) {
-                List<LogEntry> entries = log.readEntries(lastIndex, READ_BYTES);
-                // After a recovery on this node, the entries would belong to another group id.
-                if (!isActive.getAsBoolean()) {
-                    return;
-                }
-                if (entries.isEmpty()) {
-                    Threads.sleepUninterruptibly(SYNC_POLL_INTERVAL);
-                }
-                addEntries(log, entries);
-            }
-        } catch (CommittedLogReader.EntryTrimmedException _) {
-            if (segment.isEmpty()) {
-                skipTrimmedEntries(Math.max(log.getBaseIndex(), log.getNextIndex()));
-                return;
-            }
-        } catch (IOException e) {
-            throw OperationException.ofFailure("cannot read the log", e);
-        }
-        archivedIndex = segment.writeSegment().lastIndex();
-    }
-
-    private void skipTrimmedEntries(long lastTrimmedIndex) {
-        LOG.warn(
-                "the archive may lack indexes {} to {}, which this node's log no longer has",
-                archivedIndex + 1,
-                lastTrimmedIndex);
-        runStartIndex = lastTrimmedIndex;
-        archivedIndex = lastTrimmedIndex;
-    }
-
-    private void addEntries(CommittedLogReader log, List<LogEntry> entries) {
-        record Described(ArchivedEntry entry, List<ChangeSummary> summaries) {}
-        List<Described> described = new ArrayList<>(entries.size());
-        // No upload may run while the view pins table files.
-        try (ReadView view = host.store().openReadView()) {
-            LogHistory history = view.getHistory();
-            ChangeSummarizer summarizer = new ChangeSummarizer(new ChangeReader(log), history);
-            for (LogEntry entry : entries) {
-                ArchivedEntry.Outcome outcome;
-                if (entry.index() <= history.getStartIndex() || entry.index() > view.getAppliedIndex()) {
-                    outcome = ArchivedEntry.Outcome.UNKNOWN;
-                } else {
-                    outcome = history.isRejected(entry.index())
-                            ? ArchivedEntry.Outcome.REJECTED
-                            : ArchivedEntry.Outcome.APPLIED;
-                }
-                described.add(new Described(
-                        new ArchivedEntry(entry, outcome),
-                        outcome == ArchivedEntry.Outcome.APPLIED ? summarizer.summarizeEntry(entry) : List.of()));
-            }
-        }
-        for (Described next : described) {
-            segment.addEntry(next.entry(), next.summaries());
+            archivedIndex = uploader.uploadSegment(archivedIndex + 1, lastIndex);
             // Otherwise an idle group would commit a hold for each archived hold.
-            isHoldOutdated = isHoldOutdated || !isHoldEntry(next.entry().entry());
+            isHoldOutdated = uploader.pollChanges() || isHoldOutdated;
+        } catch (CommittedLogReader.EntryTrimmedException _) {
+            long firstIndex = archivedIndex + 1;
+            PeerUploadClient.Result result = peers.uploadSegment(
+                    firstIndex,
+                    Math.max(firstIndex, host.logReaders().apply(firstIndex).getBaseIndex()));
+            if (!result.isUploaded()) {
+                LOG.warn(
+                        "the archive may lack indexes {} to {}, which no reachable node can upload",
+                        firstIndex,
+                        result.lastIndex());
+                runStartIndex = result.lastIndex();
+            }
+            archivedIndex = result.lastIndex();
+            isHoldOutdated = true;
         }
-    }
-
-    private static boolean isHoldEntry(LogEntry entry) {
-        return entry.kind() == EntryKind.DATA
-                && PayloadKind.readHeader(new ByteReader(entry.payload())) == PayloadKind.RETENTION_HOLD;
     }
 }
