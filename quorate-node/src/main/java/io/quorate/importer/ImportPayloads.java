@@ -1,6 +1,8 @@
 package io.quorate.importer;
 
 import io.quorate.base.ByteReader;
+import io.quorate.base.OperationException;
+import io.quorate.cluster.Names;
 import io.quorate.store.Store;
 import io.quorate.store.payload.PayloadKind;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +14,26 @@ public final class ImportPayloads {
     /** Lets {@code store} apply the entries of imports without running them, for a replay. */
     public static void registerHandler(Store store) {
         store.getApplier().registerHandler(PayloadKind.IMPORT, new ImportRegistry(store));
+    }
+
+    /** Refuses a {@code database} whose tables an import has only partly written. {@code store} must not be applying entries. */
+    public static void checkTablesAreComplete(Store store, String database) {
+        for (StoredImport stored : new ImportRegistry(store).readImports().values()) {
+            ImportProgress progress = stored.getProgress();
+            if (stored.schema().database().equals(database)
+                    && !stored.isFinished()
+                    && (!progress.checksChanges() || progress.hasPartialTransaction())) {
+                throw OperationException.ofRefusal(
+                        "database %s was incomplete at index=%d: import %s %s; choose a later point"
+                                .formatted(
+                                        database,
+                                        store.getAppliedIndex(),
+                                        stored.id(),
+                                        progress.hasPartialTransaction()
+                                                ? "had applied a part of a large transaction"
+                                                : "was " + Names.formatConstant(progress.state())));
+            }
+        }
     }
 
     /** Advances {@code body} to the body of its nested payload and returns that kind, or null if there is none. */

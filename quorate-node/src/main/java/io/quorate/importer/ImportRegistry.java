@@ -61,6 +61,12 @@ final class ImportRegistry implements EntryHandler {
 
     @Override
     public void loadState() {
+        store.getImportTargets().setPartialTransactionTest(this::hasPartialTransaction);
+        publishImports(store.getAppliedIndex(), readImports());
+    }
+
+    /** Reads the records of the store, whether or not this is the registered handler. */
+    Map<String, StoredImport> readImports() {
         Map<String, StoredImport> loaded = new TreeMap<>();
         for (String id : store.listMetadata(REVISION_PREFIX).keySet()) {
             loaded.put(
@@ -71,8 +77,7 @@ final class ImportRegistry implements EntryHandler {
                             readRecord(SETTINGS_PREFIX + id, StoredImport.Settings.class),
                             readRecord(REVISION_PREFIX + id, StoredImport.Revision.class)));
         }
-        store.getImportTargets().setPartialTransactionTest(this::hasPartialTransaction);
-        publishImports(store.getAppliedIndex(), loaded);
+        return loaded;
     }
 
     private <T> T readRecord(String key, Class<T> type) {

@@ -20,6 +20,7 @@ import io.quorate.testing.FormatAssertions;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -81,6 +82,22 @@ class ImportRegistryTest {
 
         assertThat(loadRegistry().getImport("i1").settings().sealedSource()).isEmpty();
         store.getImportTargets().checkWriteAccess("app");
+    }
+
+    @Test
+    void tablesAreIncompleteDuringTheCopyAndInsideALargeTransaction() {
+        assertThatThrownBy(() -> ImportPayloads.checkTablesAreComplete(store, "app"))
+                .hasMessageContaining("import i1 was copying");
+        ImportPayloads.checkTablesAreComplete(store, "other");
+
+        ImportProgress following = first.progress().withState(ImportStatus.State.FOLLOWING);
+        StoredImport.Revision second = first.createNext(following);
+        insertRow(second, 1, 0);
+        ImportPayloads.checkTablesAreComplete(store, "app");
+
+        insertRow(second.createNext(following.withPosition(new ImportProgress.Position("", Map.of("gtid", 1L)))), 2, 0);
+        assertThatThrownBy(() -> ImportPayloads.checkTablesAreComplete(store, "app"))
+                .hasMessageContaining("a part of a large transaction");
     }
 
     /** Nodes of two releases must store the same bytes for an entry. */

@@ -7,6 +7,7 @@ import io.quorate.cluster.GroupConfig;
 import io.quorate.cluster.admin.ClusterClient;
 import io.quorate.cluster.admin.Endpoint;
 import io.quorate.cluster.admin.archive.ArchiveApi;
+import io.quorate.importer.ImportPayloads;
 import io.quorate.schema.DefinitionCodec;
 import io.quorate.schema.TableDefinition;
 import io.quorate.store.ReadView;
@@ -52,6 +53,7 @@ public final class TableCopier {
                         "table %s did not exist at index=%d (%s); 'quorate archive changes' lists its drops and renames"
                                 .formatted(source, view.getAppliedIndex(), state.getTime()));
             }
+            ImportPayloads.checkTablesAreComplete(store, source.database());
             EntryDigest digest = TableContent.readTable(view, table).rows();
             ByteWriter definition = new ByteWriter();
             DefinitionCodec.writeTable(table, definition);
