@@ -4,9 +4,11 @@ import io.quorate.base.OperationException;
 import io.quorate.node.archive.format.ObjectName;
 import io.quorate.node.archive.format.Timeline;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -23,8 +25,11 @@ public final class RestorePlanner {
      */
     public static List<Timeline.Window> planRestore(
             List<Timeline> timelines, RestorePoint point, @Nullable Long currentGroupId) {
+        Optional<Timeline> latest = timelines.stream()
+                .max(Comparator.comparing((Timeline timeline) -> Objects.equals(timeline.getGroupId(), currentGroupId))
+                        .thenComparingLong(Timeline::getLastTimeMicros));
         List<Timeline> candidates = timelines.stream()
-                .filter(timeline -> !point.equals(RestorePoint.LATEST) || timeline.equals(timelines.getLast()))
+                .filter(timeline -> !point.equals(RestorePoint.LATEST) || latest.equals(Optional.of(timeline)))
                 .filter(timeline ->
                         timeline.listWindows().stream().anyMatch(window -> point.isWithin(timeline, window)))
                 .toList();

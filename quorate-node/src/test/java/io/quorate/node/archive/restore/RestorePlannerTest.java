@@ -81,6 +81,18 @@ class RestorePlannerTest {
         }
     }
 
+    /** A replaced majority, or a clone with the same key, can still write to the archive. */
+    @Test
+    void takesTheLatestPointOfTheRunningGroupAlthoughAnotherGenerationIsNewer() {
+        List<Timeline> timelines = List.of(
+                new Timeline(1, List.of(createBase(2), createSegment(3, 9))),
+                new Timeline(2, List.of(new ObjectName.Base(2, 5, 500))));
+
+        assertThat(RestorePlanner.planRestore(timelines, RestorePoint.LATEST, 1L))
+                .extracting(Timeline.Window::base)
+                .containsExactly(createBase(2));
+    }
+
     @Test
     void needsAChoiceBetweenGenerationsThatBothHaveThePoint() {
         List<Timeline> timelines = List.of(
