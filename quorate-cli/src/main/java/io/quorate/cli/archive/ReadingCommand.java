@@ -84,7 +84,13 @@ abstract class ReadingCommand extends ClusterCommand {
     /** Requires an offset, because a restore in the wrong time zone would look like a success. */
     static Instant parseTime(String option, String text) {
         try {
-            return OffsetDateTime.parse(text.strip().replace(' ', 'T')).toInstant();
+            String normalized = text.strip()
+                    .replaceFirst("(?i) ?(UTC|GMT|Z)$", "Z")
+                    .replaceFirst("(:[0-9.,]+) ?([+-]\\d\\d):?(\\d\\d)$", "$1$2:$3")
+                    .replaceFirst(" ([+-]\\d\\d)$", "$1")
+                    .replace(',', '.')
+                    .replace(' ', 'T');
+            return OffsetDateTime.parse(normalized).toInstant();
         } catch (DateTimeParseException _) {
             throw OperationException.ofInvalidInput(
                     "invalid %s '%s': expected ISO 8601 with an offset, such as 2027-01-10T09:30:00Z"
