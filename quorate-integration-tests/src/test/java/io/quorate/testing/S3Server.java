@@ -85,7 +85,7 @@ public final class S3Server implements BeforeEachCallback, AfterEachCallback {
                 .redirectOutput(directory.resolve("server.log").toFile())
                 .start();
         ArchiveAccess.S3Options options =
-                new ArchiveAccess.S3Options(endpoint, "us-east-1", accessKeyId, secretAccessKey, null);
+                new ArchiveAccess.S3Options(endpoint, "us-east-1", accessKeyId, secretAccessKey, null, null);
         // SeaweedFS creates the bucket at an administrator's first write.
         try (ObjectStore probe = ObjectStore.open(new ArchiveAccess("s3://" + BUCKET, "", options), "probe")) {
             Polling.waitUntil(

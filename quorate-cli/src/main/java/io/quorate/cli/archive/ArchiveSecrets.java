@@ -4,8 +4,10 @@ import io.quorate.base.Aead;
 import io.quorate.base.AtomicFiles;
 import io.quorate.base.OperationException;
 import io.quorate.cluster.ClusterConfig;
+import io.quorate.cluster.GroupConfig;
 import io.quorate.cluster.LocalPaths;
 import io.quorate.cluster.admin.archive.ArchiveAccess;
+import io.quorate.node.archive.storage.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,7 +31,8 @@ final class ArchiveSecrets {
             "region", "AWS_REGION",
             "access_key_id", "AWS_ACCESS_KEY_ID",
             "secret_access_key", "AWS_SECRET_ACCESS_KEY",
-            "session_token", "AWS_SESSION_TOKEN");
+            "session_token", "AWS_SESSION_TOKEN",
+            "ca_file", "AWS_CA_BUNDLE");
 
     @Option(
             names = "--key-file",
@@ -49,21 +52,47 @@ final class ArchiveSecrets {
     }
 
     /** Returns whether it has created the default key file. A file that the operator names must exist. */
-    boolean createMissingKey(ClusterConfig cluster) {
+    boolean createMissingKey(ClusterConfig cluster, String location) {
         boolean isMissing = keyFile == null && Files.notExists(getKeyFile(cluster));
         if (isMissing) {
+            checkLocationIsUnused(cluster, location);
             AtomicFiles.writePrivateFile(
                     getKeyFile(cluster), HexFormat.of().formatHex(Aead.generateRandomBytes(KEY_BYTES)) + "\n");
         }
         return isMissing;
     }
 
+    /** An operator who is told to keep a copy of a new key could overwrite the only copy of the archive's. */
+    private void checkLocationIsUnused(ClusterConfig cluster, String location) {
+        ArchiveAccess access = createAccess(cluster, location, "");
+        for (GroupConfig group : cluster.groups()) {
+            try (ObjectStore objects = ObjectStore.open(access, group.name())) {
+                if (objects.findObject(ObjectStore.DESCRIPTOR_NAME) != null) {
+                    throw OperationException.ofRefusal(
+                            "%s is missing, and the archive at %s has a key; pass it with --key-file, or use a new location"
+                                    .formatted(getKeyFile(cluster), objects));
+                }
+            } catch (OperationException e) {
+                if (e.getKind() != OperationException.Kind.FAILED) {
+                    throw e;
+                }
+                // Only the nodes must reach the archive, and they refuse another key.
+                return;
+            }
+        }
+    }
+
     ArchiveAccess readAccess(ClusterConfig cluster, String location) {
-        return new ArchiveAccess(
+        return createAccess(
+                cluster,
                 location,
                 readFile(getKeyFile(cluster), "the archive's key; pass --key-file")
-                        .strip(),
-                location.startsWith(ArchiveAccess.S3_SCHEME) ? readS3Options(cluster) : null);
+                        .strip());
+    }
+
+    private ArchiveAccess createAccess(ClusterConfig cluster, String location, String key) {
+        return new ArchiveAccess(
+                location, key, location.startsWith(ArchiveAccess.S3_SCHEME) ? readS3Options(cluster) : null);
     }
 
     /** Makes a directory absolute, because the nodes have other working directories. */
@@ -120,7 +149,10 @@ final class ArchiveSecrets {
                 optional.apply("region").orElse(DEFAULT_REGION),
                 required.apply("access_key_id"),
                 required.apply("secret_access_key"),
-                optional.apply("session_token").orElse(null));
+                optional.apply("session_token").orElse(null),
+                optional.apply("ca_file")
+                        .map(path -> readFile(LocalPaths.parsePath(path), "the S3 option ca_file"))
+                        .orElse(null));
     }
 
     private static String readFile(Path file, String description) {

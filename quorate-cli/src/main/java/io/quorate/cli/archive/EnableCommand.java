@@ -49,7 +49,7 @@ final class EnableCommand extends SettingsCommand {
         String target = ArchiveSecrets.parseLocation(location);
         selectGroups();
         ClusterClient client = getClient();
-        if (secrets.createMissingKey(getCluster())) {
+        if (secrets.createMissingKey(getCluster(), target)) {
             printDiagnostic("created the key %s. Keep a copy outside this cluster: nothing can be restored without it."
                     .formatted(secrets.getKeyFile(getCluster())));
         }

@@ -17,7 +17,6 @@ import java.security.KeyPairGenerator;
 import java.security.KeyStore;
 import java.security.PrivateKey;
 import java.security.PublicKey;
-import java.security.cert.X509Certificate;
 import java.security.spec.AlgorithmParameterSpec;
 import java.security.spec.ECGenParameterSpec;
 import java.security.spec.RSAKeyGenParameterSpec;
@@ -134,12 +133,7 @@ public final class CertificateAuthority {
     /** Copies the trusted authorities to a key store, since Connector/J reads no PEM file. */
     static void writeTrustStore(Credentials credentials) {
         try {
-            KeyStore store = KeyStore.getInstance("JKS");
-            store.load(null, null);
-            for (X509Certificate authority :
-                    TlsMaterial.parseCertificates(Files.readString(credentials.getAuthorityFile()))) {
-                store.setCertificateEntry("authority-" + store.size(), authority);
-            }
+            KeyStore store = TrustStores.createTrustStore(Files.readString(credentials.getAuthorityFile()));
             ByteArrayOutputStream bytes = new ByteArrayOutputStream();
             store.store(bytes, new char[0]);
             AtomicFiles.writePublicFile(credentials.getTrustStoreFile(), bytes.toByteArray());

@@ -2,6 +2,7 @@ package io.quorate.cli.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorate.cluster.NodeConfig;
 import io.quorate.cluster.admin.archive.ArchiveAccess;
 import io.quorate.node.archive.format.Archive;
 import io.quorate.node.archive.format.BaseManifest;
@@ -14,6 +15,7 @@ import io.quorate.testing.SqlAssertions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.util.List;
@@ -23,6 +25,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 /** Outages, gaps, damage and pruning of an archive in a directory. */
@@ -163,20 +166,22 @@ class ArchiveFaultIT {
         assertThat(archive.readTable(archive.restoreTable("shop.items", "--until=" + outageTime)))
                 .isEqualTo(outageRows);
 
+        // The replicas upload the entries that only the primary has trimmed.
         Files.move(descriptor, movedDescriptor);
-        String primary = cluster.waitForPrimary(GROUP);
-        cluster.createAdmin(GROUP).limitRetention(primary, 1);
-        Instant gapTime = null;
-        for (int count = 0; count < 24; count++) {
-            cluster.executeSql(GROUP, "REPLACE INTO shop.items VALUES (100, REPEAT('%02d', 1 << 19))".formatted(count));
-            gapTime = count == 1 ? Instant.now() : gapTime;
-        }
-        cluster.executeSql(GROUP, "DELETE FROM shop.items WHERE id = 100");
-        Polling.waitUntil(
-                "the primary has trimmed unarchived entries",
-                () -> Files.readString(cluster.getProcess(primary).getLogFile())
-                        .contains("the archive may lack indexes"));
-        cluster.createAdmin(GROUP).limitRetention(primary, 0);
+        Instant trimmedTime = trimUnarchivedEntries(List.of(cluster.waitForPrimary(GROUP)), "log no longer has");
+        Files.move(movedDescriptor, descriptor);
+        Polling.waitUntil("the outage has ended", () -> {
+            JsonNode status = archive.readStatus();
+            return status.path("lag_seconds").asDouble(1) == 0
+                    && status.path("errors").isEmpty();
+        });
+        assertThat(archive.readTable(archive.restoreTable("shop.items", "--until=" + trimmedTime))
+                        .contains("100|" + "01".repeat(1 << 19)))
+                .isTrue();
+
+        Files.move(descriptor, movedDescriptor);
+        Instant gapTime = trimUnarchivedEntries(
+                cluster.getConfig().listNodes().stream().map(NodeConfig::id).toList(), "the archive may lack indexes");
         Files.move(movedDescriptor, descriptor);
         Polling.waitUntil("a base backup follows the gap", () -> {
             JsonNode status = archive.readStatus();
@@ -186,6 +191,40 @@ class ArchiveFaultIT {
         assertThat(failRestore("--until=" + gapTime, 3)).contains("the archive covers");
         assertThat(archive.readTable(archive.restoreTable("shop.items", "--until=latest")))
                 .isEqualTo(outageRows);
+    }
+
+    /** Writes until the primary logs {@code expectedMessage}, and returns the time after the second write. */
+    private Instant trimUnarchivedEntries(List<String> nodeIds, String expectedMessage) throws SQLException {
+        nodeIds.forEach(id -> cluster.createAdmin(GROUP).limitRetention(id, 1));
+        Instant time = null;
+        for (int count = 0; count < 24; count++) {
+            cluster.executeSql(GROUP, "REPLACE INTO shop.items VALUES (100, REPEAT('%02d', 1 << 19))".formatted(count));
+            time = count == 1 ? Instant.now() : time;
+        }
+        cluster.executeSql(GROUP, "DELETE FROM shop.items WHERE id = 100");
+        Polling.waitUntil(
+                "the primary logs: " + expectedMessage,
+                () -> Files.readString(cluster.getProcess(cluster.waitForPrimary(GROUP))
+                                .getLogFile())
+                        .contains(expectedMessage));
+        nodeIds.forEach(id -> cluster.createAdmin(GROUP).limitRetention(id, 0));
+        return time;
+    }
+
+    @Test
+    void createsNoKeyForAnArchiveThatHasOne(@TempDir Path otherDirectory) throws IOException {
+        Path keyFile = cluster.getConfig().credentialsDirectory().resolve("archive-key");
+        Path savedKey = Files.move(keyFile, otherDirectory.resolve("saved-key"));
+        try {
+            String error = archive.runCommand("enable", "--to=" + directory)
+                    .assertExitCode(3)
+                    .stderr();
+
+            assertThat(keyFile).doesNotExist();
+            assertThat(error).contains("--key-file");
+        } finally {
+            Files.move(savedKey, keyFile, StandardCopyOption.REPLACE_EXISTING);
+        }
     }
 
     @Test

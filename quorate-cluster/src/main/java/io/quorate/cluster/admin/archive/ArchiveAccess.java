@@ -15,13 +15,14 @@ public record ArchiveAccess(
         String location, String key, @Nullable S3Options s3) {
     public static final String S3_SCHEME = "s3://";
 
-    /** The server and credentials of S3-compatible storage. */
+    /** The server and credentials of S3-compatible storage. {@code authorities} are PEM certificates that replace the JDK's. */
     public record S3Options(
             String endpoint,
             String region,
             String accessKeyId,
             String secretAccessKey,
-            @Nullable String sessionToken) {
+            @Nullable String sessionToken,
+            @Nullable String authorities) {
         /** Returns {@code text} without any credential. */
         public String redactCredentials(String text) {
             return Stream.of(secretAccessKey, sessionToken, accessKeyId)

@@ -3,10 +3,13 @@ package io.quorate.node.archive.storage;
 import io.quorate.base.OperationException;
 import io.quorate.base.Parallel;
 import io.quorate.cluster.admin.archive.ArchiveAccess;
+import io.quorate.cluster.security.TrustStores;
 import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.URISyntaxException;
+import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -15,6 +18,7 @@ import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Gatherers;
+import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
@@ -65,6 +69,14 @@ final class S3Store implements ObjectStore {
             throw OperationException.ofInvalidInput(
                     "invalid S3 options: region, access_key_id or secret_access_key is empty");
         }
+        UrlConnectionHttpClient.Builder http = UrlConnectionHttpClient.builder()
+                .connectionTimeout(CONNECT_TIMEOUT)
+                .socketTimeout(SOCKET_TIMEOUT)
+                .proxyConfiguration(
+                        proxy -> proxy.useSystemPropertyValues(false).useEnvironmentVariablesValues(false));
+        if (options.authorities() != null) {
+            http.tlsTrustManagersProvider(createTrustManagers(options.authorities())::getTrustManagers);
+        }
         return S3Client.builder()
                 .endpointOverride(parseEndpoint(options.endpoint()))
                 .region(Region.of(options.region()))
@@ -86,12 +98,18 @@ final class S3Store implements ObjectStore {
                 .overrideConfiguration(configuration -> configuration
                         .defaultProfileFile(ProfileFile.aggregator().build())
                         .apiCallTimeout(CALL_TIMEOUT))
-                .httpClientBuilder(UrlConnectionHttpClient.builder()
-                        .connectionTimeout(CONNECT_TIMEOUT)
-                        .socketTimeout(SOCKET_TIMEOUT)
-                        .proxyConfiguration(
-                                proxy -> proxy.useSystemPropertyValues(false).useEnvironmentVariablesValues(false)))
+                .httpClientBuilder(http)
                 .build();
+    }
+
+    private static TrustManagerFactory createTrustManagers(String authorities) {
+        try {
+            TrustManagerFactory factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+            factory.init(TrustStores.createTrustStore(authorities));
+            return factory;
+        } catch (GeneralSecurityException | IOException e) {
+            throw OperationException.ofFailure("invalid S3 option ca_file, expected PEM certificates", e);
+        }
     }
 
     /** The message omits {@code text}, which may have a password. */

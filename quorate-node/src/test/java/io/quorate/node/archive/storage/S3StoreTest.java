@@ -5,17 +5,28 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
 import io.quorate.cluster.admin.archive.ArchiveAccess;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.security.KeyStore;
+import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class S3StoreTest {
+    private static final String STORE_PASSWORD = "password";
+
     private final List<String> requestPaths = new CopyOnWriteArrayList<>();
     private HttpServer server;
     private String endpoint;
@@ -44,11 +55,16 @@ class S3StoreTest {
     }
 
     private static ObjectStore openStore(String location, String endpoint) {
+        return openStore(location, endpoint, null);
+    }
+
+    private static ObjectStore openStore(String location, String endpoint, String authorities) {
         return ObjectStore.open(
                 new ArchiveAccess(
                         location,
                         "",
-                        new ArchiveAccess.S3Options(endpoint, "region-1", "the-key-id", "the-secret", null)),
+                        new ArchiveAccess.S3Options(
+                                endpoint, "region-1", "the-key-id", "the-secret", null, authorities)),
                 "g1");
     }
 
@@ -61,6 +77,47 @@ class S3StoreTest {
                     .hasNoCause();
         }
         assertThat(requestPaths).containsOnly("/bucket/a/b/g1/name");
+    }
+
+    @Test
+    void trustsAnHttpsEndpointOnlyWithItsAuthority(@TempDir Path directory) throws Exception {
+        KeyStore identity = generateIdentity(directory.resolve("identity.p12"));
+        KeyManagerFactory keys = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
+        keys.init(identity, STORE_PASSWORD.toCharArray());
+        SSLContext context = SSLContext.getInstance("TLS");
+        context.init(keys.getKeyManagers(), null, null);
+        HttpsServer tlsServer = HttpsServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
+        tlsServer.setHttpsConfigurator(new HttpsConfigurator(context));
+        tlsServer.createContext("/", exchange -> {
+            exchange.sendResponseHeaders(200, 1);
+            exchange.getResponseBody().write(7);
+            exchange.close();
+        });
+        tlsServer.start();
+        String tlsEndpoint = "https://127.0.0.1:" + tlsServer.getAddress().getPort();
+        String authority = "-----BEGIN CERTIFICATE-----\n%s\n-----END CERTIFICATE-----\n"
+                .formatted(Base64.getMimeEncoder()
+                        .encodeToString(identity.getCertificate("server").getEncoded()));
+
+        try (ObjectStore untrusting = openStore("s3://bucket", tlsEndpoint);
+                ObjectStore trusting = openStore("s3://bucket", tlsEndpoint, authority)) {
+            assertThat(trusting.findObject("name")).containsExactly(7);
+            assertThatThrownBy(() -> untrusting.findObject("name")).hasMessageContaining("PKIX");
+        } finally {
+            tlsServer.stop(0);
+        }
+        assertThatThrownBy(() -> openStore("s3://bucket", tlsEndpoint, "")).hasMessageContaining("ca_file");
+    }
+
+    private static KeyStore generateIdentity(Path file) throws Exception {
+        List<String> command = new ArrayList<>(List.of(System.getProperty("java.home") + "/bin/keytool"));
+        command.addAll(
+                List.of("-genkeypair -alias server -keyalg EC -dname CN=server -ext san=ip:127.0.0.1".split(" ", -1)));
+        command.addAll(List.of("-storepass", STORE_PASSWORD, "-keystore", file.toString()));
+        Process keytool = new ProcessBuilder(command).redirectErrorStream(true).start();
+        List<String> output = keytool.inputReader().readAllLines();
+        assertThat(keytool.waitFor()).as("%s", output).isZero();
+        return KeyStore.getInstance(file.toFile(), STORE_PASSWORD.toCharArray());
     }
 
     @Test
