@@ -65,8 +65,7 @@ final class ArchiveChangesCommand extends ReadingCommand {
         Instant start = parseTime("--since", since);
         long startMicros = CommitTimes.toMicros(start);
         GroupConfig group = getCluster().getGroup(groupName);
-        Optional<ArchiveApi.Status> status = findStatus(group, ArchiveApi.FLUSH);
-        status.ifPresent(primary -> primary.errors().forEach(error -> printDiagnostic("warning: " + error)));
+        Optional<ArchiveApi.Status> status = flushLog(group);
         // Overlapping segments repeat changes.
         Set<TableChange> changes = ConcurrentHashMap.newKeySet();
         List<String> gaps = new ArrayList<>();

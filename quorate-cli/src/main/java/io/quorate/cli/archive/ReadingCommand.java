@@ -13,6 +13,7 @@ import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -43,6 +44,26 @@ abstract class ReadingCommand extends ClusterCommand {
         } catch (OperationException e) {
             printDiagnostic("warning: " + e.getMessage());
             return Optional.empty();
+        }
+    }
+
+    /** Has the primary archive its log up to the present, or warns. */
+    final Optional<ArchiveApi.Status> flushLog(GroupConfig group) {
+        Optional<ArchiveApi.Status> status = repeatFlush(() -> findStatus(group, ArchiveApi.FLUSH));
+        status.ifPresent(primary -> primary.errors().forEach(error -> printDiagnostic("warning: " + error)));
+        return status;
+    }
+
+    /** Repeats a flush that has timed out without an error. A growing lag becomes one. */
+    static Optional<ArchiveApi.Status> repeatFlush(Supplier<Optional<ArchiveApi.Status>> flush) {
+        while (true) {
+            Optional<ArchiveApi.Status> status = flush.get();
+            double lagSeconds = status.filter(primary -> primary.errors().isEmpty())
+                    .map(ArchiveApi.Status::lagSeconds)
+                    .orElse(0.0);
+            if (lagSeconds < ArchiveApi.FLUSH_TIMEOUT.toSeconds()) {
+                return status;
+            }
         }
     }
 

@@ -172,8 +172,7 @@ final class RestoreCommand extends ReadingCommand {
 
     private void restorePoint(GroupConfig group, RestorePoint point, Installer installer) throws IOException {
         Deadline deadline = startOptionalDeadline();
-        Optional<ArchiveApi.Status> status = findStatus(group, ArchiveApi.FLUSH);
-        status.ifPresent(primary -> primary.errors().forEach(error -> printDiagnostic("warning: " + error)));
+        Optional<ArchiveApi.Status> status = flushLog(group);
         try (Archive archive = openArchive(group, status)) {
             List<Timeline.Window> windows = RestorePlanner.planRestore(
                     selectTimelines(archive),

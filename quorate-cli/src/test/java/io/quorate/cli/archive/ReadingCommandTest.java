@@ -3,10 +3,29 @@ package io.quorate.cli.archive;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.quorate.cluster.admin.archive.ArchiveApi;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ReadingCommandTest {
+    private static Optional<ArchiveApi.Status> createStatus(double lagSeconds, String... errors) {
+        return Optional.of(new ArchiveApi.Status("1", "/a", null, null, 1L, lagSeconds, true, null, List.of(errors)));
+    }
+
+    @Test
+    void repeatsAFlushUntilTheArchiveIsCurrentOrHasAnError() {
+        for (Optional<ArchiveApi.Status> last : List.of(createStatus(1), createStatus(32, "32 s behind"))) {
+            Iterator<Optional<ArchiveApi.Status>> answers =
+                    List.of(createStatus(12), createStatus(22), last).iterator();
+
+            assertThat(ReadingCommand.repeatFlush(answers::next)).isEqualTo(last);
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(
             strings = {

@@ -27,7 +27,6 @@ import org.jspecify.annotations.Nullable;
 /** The archive of one node: serves {@link ArchiveApi}, and runs an {@link ArchiveSession} while the node is the primary. Thread-safe. */
 public final class ArchiveService implements AutoCloseable {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
-    private static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration SHUTDOWN_FLUSH_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration MIN_PERIOD = Duration.ofSeconds(1);
 
@@ -167,7 +166,7 @@ public final class ArchiveService implements AutoCloseable {
         updateSession();
         ArchiveSession current = session;
         if (current != null) {
-            current.flushLog(current.getLog().commitHold(), FLUSH_TIMEOUT);
+            current.flushLog(current.getLog().commitHold(), ArchiveApi.FLUSH_TIMEOUT);
         }
         return readStatus();
     }

@@ -19,6 +19,9 @@ public final class ArchiveApi {
     /** Commits an entry and waits briefly until it is archived, so that the present can be restored on an idle group too. */
     public static final Endpoint<Empty, Status> FLUSH = Endpoint.ofCommand("archive/flush", Empty.class, Status.class);
 
+    /** The longest wait of one {@link #FLUSH}. */
+    public static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(10);
+
     /** Refuses a name that a restored table cannot get. */
     public static final Endpoint<TableName, Empty> CHECK_TARGET =
             Endpoint.ofQuery("archive/check-target", TableName.class, Empty.class);
