@@ -14,7 +14,11 @@ The progress is a retention hold, renewed every 10 s. An archived hold does not 
 time, or the archive could not tell an idle group from a lost tail. The command therefore has the primary commit one. A heartbeat would have done that for a lost cluster too, at the
 price of an object every few seconds from each idle group; there the error names the last time, and `--until latest` takes it.
 
-Replicated holds now have the binary log's budget, which ends two reserves before that of absent members. **Limit:** a new primary whose log begins after the hold leaves a gap, although another node may have those entries.
+Replicated holds now have the binary log's budget, which ends two reserves before that of absent members.
+
+A hold cannot give entries to a node that has installed a snapshot, or whose disk is smaller. As the primary, such a node at first skipped them, and moved the hold, so that the others
+trimmed them too. It now asks the replicas. They upload the segment themselves: fetching would carry entries of up to 64 MiB over the request channel, and refusing the promotion would
+trade availability for the archive. After five failed rounds with a writable archive it accepts the gap, because one replica without the mount must not keep later writes out.
 
 ## Objects
 
