@@ -2,6 +2,7 @@ package io.quorate.node.disk;
 
 import io.quorate.cluster.MemoryProfile;
 import io.quorate.platform.FileAccess;
+import io.quorate.platform.ThreadUsage;
 import io.quorate.store.Store;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -58,9 +59,12 @@ public final class TableDiskProbe {
             }
             try (FileChannel channel = access.openChannel(tableFile == null ? file : tableFile)) {
                 long position = ThreadLocalRandom.current().nextLong(Math.max(1, channel.size()));
+                long startRunQueueNanos = ThreadUsage.readRunQueueNanos();
                 long startNanos = System.nanoTime();
                 access.readFully(channel, position, ByteBuffer.allocate(1));
-                lastLatencyNanos = System.nanoTime() - startNanos;
+                long elapsedNanos = System.nanoTime() - startNanos;
+                // On a busy host, the wait for a processor after the read can exceed the read.
+                lastLatencyNanos = Math.max(0, elapsedNanos - (ThreadUsage.readRunQueueNanos() - startRunQueueNanos));
             }
         } catch (IOException | DirectoryIteratorException e) {
             // An error is an answer. A compaction or a snapshot may have deleted the file.

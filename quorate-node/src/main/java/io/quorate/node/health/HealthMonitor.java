@@ -73,9 +73,6 @@ public final class HealthMonitor implements AutoCloseable {
     private final Map<NodeId, ReceivedReport> reports = new ConcurrentHashMap<>();
     private final CloseableStack tasks = new CloseableStack();
 
-    /** Confined to the thread of {@link #runPolicy}. */
-    private final HealthPolicy policy = new HealthPolicy();
-
     private volatile HealthDecision decision = HealthDecision.INITIAL;
 
     public HealthMonitor(Dependencies node) {
@@ -93,10 +90,11 @@ public final class HealthMonitor implements AutoCloseable {
                 profile == MemoryProfile.SMALL ? SMALL_PROFILE_TICK_PERIOD : TICK_PERIOD,
                 node.driver()::measureSyncAgeNanos,
                 node.diskProbe()::measureLatencyNanos));
+        HealthPolicy policy = new HealthPolicy(profile == MemoryProfile.SMALL);
         tasks.register(PeriodicTask.start("compare the health", DECISION_INTERVAL, () -> {
             HealthSample sample = sampler.takeSample();
             if (sample != null) {
-                runPolicy(sample, engine);
+                runPolicy(policy, sample, engine);
             }
         }));
     }
@@ -105,7 +103,7 @@ public final class HealthMonitor implements AutoCloseable {
         return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
     }
 
-    private void runPolicy(HealthSample sample, SqlEngine engine) {
+    private void runPolicy(HealthPolicy policy, HealthSample sample, SqlEngine engine) {
         reports.keySet().removeIf(sender -> replica.getMembership().findMember(sender) == null);
         if (comparesWithPeers) {
             reports.forEach((sender, received) -> policy.recordReport(sender, received.report, received.receiveMillis));
@@ -118,6 +116,7 @@ public final class HealthMonitor implements AutoCloseable {
         Slowness slowness = next.getSlowness();
         if (slowness != null && !next.handoverTargets().isEmpty()) {
             handOver(
+                    policy,
                     state,
                     slowness.resource(),
                     next.rankTargets(replica.fetchStatus().join()),
@@ -159,7 +158,8 @@ public final class HealthMonitor implements AutoCloseable {
         }
     }
 
-    private void handOver(RoleState state, Resource resource, List<NodeId> targets, SqlEngine engine) {
+    private void handOver(
+            HealthPolicy policy, RoleState state, Resource resource, List<NodeId> targets, SqlEngine engine) {
         // With a slow processor or slow reads, open transactions would not end in time, and every request would wait.
         CompletableFuture<OperationResult> result = resource == Resource.LOG_SYNCS
                 ? engine.runAfterOpenTransactions(

@@ -28,7 +28,7 @@ final class SimulatedHealthMonitor {
     private final SimulatedGroup group;
     private final NodeProcess process;
     private final DelayMeter meter = new DelayMeter(TICK_MICROS);
-    private final HealthPolicy policy = new HealthPolicy();
+    private final HealthPolicy policy = new HealthPolicy(false);
 
     SimulatedHealthMonitor(SimulatedGroup group, NodeProcess process) {
         this.group = group;

@@ -39,7 +39,8 @@ final class HealthHistory {
                 slowSamples.add(timed.sample);
                 if (slowSamples.size() >= MIN_SAMPLE_COUNT
                         && samples.getFirst().endMillis - timed.endMillis >= resource.minDurationMillis) {
-                    return selectByRank(slowSamples, slowSamples.size() / 2, slowSamples.size() / 2);
+                    return selectByRank(
+                            slowSamples, slowSamples.size() / 2, slowSamples.size() / 2, slowSamples.size() / 2);
                 }
             } else if (remainingGapCount-- == 0) {
                 break;
@@ -48,7 +49,7 @@ final class HealthHistory {
         return null;
     }
 
-    /** Returns the second highest of each recent delay, the slowest read and the median load, or null if there are too few samples. */
+    /** Returns the second highest of each recent delay, the slowest read, the second lowest available processor time and otherwise the median load, or null if there are too few samples. */
     @Nullable
     HealthSample summarizeSamples() {
         List<HealthSample> recent = samples.stream()
@@ -56,11 +57,13 @@ final class HealthHistory {
                 .map(TimedSample::sample)
                 .toList();
         // A sample has only one read, and on a shared disk with a long tail some peer would often look faster by
-        // chance.
-        return recent.size() < MIN_SAMPLE_COUNT ? null : selectByRank(recent, recent.size() - 2, recent.size() - 1);
+        // chance. Likewise, a host that is saturated half of the time would look idle to the nodes that it did not
+        // delay.
+        return recent.size() < MIN_SAMPLE_COUNT ? null : selectByRank(recent, recent.size() - 2, recent.size() - 1, 1);
     }
 
-    private static HealthSample selectByRank(List<HealthSample> selection, int delayRank, int readRank) {
+    private static HealthSample selectByRank(
+            List<HealthSample> selection, int delayRank, int readRank, int availableRank) {
         int medianRank = selection.size() / 2;
         return new HealthSample(
                 selectValue(selection, delayRank, HealthSample::delayedPercent),
@@ -70,7 +73,9 @@ final class HealthHistory {
                         selectValue(
                                 selection, medianRank, sample -> sample.load().usedMillicores()),
                         selectValue(
-                                selection, medianRank, sample -> sample.load().availableMillicores()),
+                                selection,
+                                availableRank,
+                                sample -> sample.load().availableMillicores()),
                         selectValue(
                                 selection, medianRank, sample -> sample.load().readsPerSecond()),
                         selectValue(

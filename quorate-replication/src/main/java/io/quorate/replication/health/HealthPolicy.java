@@ -31,11 +31,17 @@ public final class HealthPolicy {
 
     private final HealthHistory history = new HealthHistory();
     private final Map<NodeId, TimedReport> reports = new TreeMap<>();
+    private final boolean isHostShared;
     private @Nullable Slowness slowness;
     private long lastSlowMillis = NEVER;
     private long lastHandoverMillis = NEVER;
     private long nextHandoverMillis = NEVER;
     private int avoidanceExponent;
+
+    /** If {@code isHostShared}, other nodes delay this one's disk unevenly, so only a severe delay of the disk is compared. */
+    public HealthPolicy(boolean isHostShared) {
+        this.isHostShared = isHostShared;
+    }
 
     public void recordReport(NodeId sender, HealthReport report, long nowMillis) {
         reports.put(sender, new TimedReport(sender, report, nowMillis));
@@ -94,7 +100,8 @@ public final class HealthPolicy {
         peers.sort((first, second) -> Long.compare(getAvailableMillicores(second), getAvailableMillicores(first)));
         for (Resource resource : Resource.values()) {
             HealthSample own = history.findSlowPeriod(resource);
-            if (own == null) {
+            if (own == null
+                    || (isHostShared && resource != Resource.PROCESSOR && !resource.isSevere(resource.getDelay(own)))) {
                 continue;
             }
             List<TimedReport> healthierPeers = new ArrayList<>();

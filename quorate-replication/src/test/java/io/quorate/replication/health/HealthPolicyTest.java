@@ -24,7 +24,7 @@ class HealthPolicyTest {
     private static final Load LIGHT_LOAD = new Load(400, 8000, 400, 5 << 20);
     private static final HealthSample HEALTHY = new HealthSample(0, 1000, 300, LIGHT_LOAD);
 
-    private final HealthPolicy policy = new HealthPolicy();
+    private HealthPolicy policy = new HealthPolicy(false);
     private final Map<NodeId, HealthReport> peers = new HashMap<>(Map.of(N2, createReport(HEALTHY, AVAILABLE)));
     private boolean isPrimary = true;
     private long nowMillis;
@@ -73,6 +73,34 @@ class HealthPolicyTest {
                     .isFalse();
             runFor(1000, HEALTHY);
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "1000, 50000, false",
+        "90000, 300, false",
+        "1000, 60000, true",
+        "100000, 300, true",
+        "100000, 20000, true"
+    })
+    void comparesOnlySevereDelaysOfTheDiskOnASharedHost(long syncMicros, long readMicros, boolean expectsSlowness) {
+        policy = new HealthPolicy(true);
+
+        assertThat(runFor(10_000, new HealthSample(0, syncMicros, readMicros, LIGHT_LOAD))
+                        .isRecentlySlow())
+                .isEqualTo(expectsSlowness);
+    }
+
+    @Test
+    void reportsNoSpareProcessorsOnAHostThatIsOftenSaturated() {
+        HealthSample saturated = new HealthSample(0, 1000, 300, new Load(100, 200, 0, 0));
+        for (int count = 0; count < 3; count++) {
+            runFor(500, HEALTHY);
+            runFor(500, saturated);
+        }
+
+        assertThat(runFor(500, HEALTHY).report().summary().load().availableMillicores())
+                .isEqualTo(200);
     }
 
     @Test
