@@ -83,6 +83,7 @@ In the first draft the floor also grew while a higher rate applied, and so overt
   so it needs fewer bytes. A third of the reads are the read-back, which the page cache could serve.
 - **The windows** fail in the half second after the cut-over. Slower deletions and a longer wait for the lookups' flush were wrong guesses. A trace of the block layer showed 2.5 times the reads, because no index or filter block of the new layout
   was cached. `IndexPreloader` now keeps them in up to a third of the cache; a first lookup takes one read instead of five.
+  In a second trace (1.5 million rows, a loaded machine), the reads were back at their earlier rate 50 ms after the cut-over, instead of staying at about twice that for over 130 ms. Its effect on latency has not been timed.
 
 The longer wait made `CutOverLookupTest` fail, because it wrote for as long as the build waited. Its writes are now bounded, and its assertions unchanged. `PacerTest` lost its case for the base budget, which no longer exists,
 and expects the new floor and pause. `BuildWorkerIT` sets the former threshold.
