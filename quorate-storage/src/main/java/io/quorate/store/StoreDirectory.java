@@ -43,6 +43,16 @@ final class StoreDirectory {
         return resolveGeneration(generation);
     }
 
+    /** Includes the directory's inode, because the numbers start again on an empty disk. Thread-safe. */
+    synchronized String readGenerationId() {
+        Path path = getCurrentPath();
+        try {
+            return path.getFileName() + "/" + Files.getAttribute(path, "unix:ino");
+        } catch (IOException e) {
+            throw new StoreException("cannot read the attributes of " + path, e);
+        }
+    }
+
     /** Returns a directory for {@link #installGeneration} that opens as an empty store. */
     Path createEmptyDirectory() {
         try {
@@ -53,7 +63,7 @@ final class StoreDirectory {
     }
 
     /** Durably makes {@code source}, a directory on the same file system, the current generation. */
-    void installGeneration(Path source) {
+    synchronized void installGeneration(Path source) {
         try {
             Files.move(source, resolveGeneration(generation + 1), StandardCopyOption.ATOMIC_MOVE);
             Directories.syncDirectory(root);
