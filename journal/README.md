@@ -27,6 +27,7 @@ Each file records one design decision: the problem, the options with their figur
 - [The commit path and the failover gap](commit-path.md)
 - [The cost of compactions](compaction-cost.md)
 - [Finding nodes that differ](consistency-check.md)
+- [Comparing indexes with rows, without lookups](sequential-check.md)
 - [Where a conversion gets its version](conversion-version.md)
 - [What the fixes of 0.2.0 cost](cost-of-0.2.0.md)
 - [Parsing DDL](ddl-parser.md)

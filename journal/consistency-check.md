@@ -15,7 +15,7 @@ Only the chosen options were built; the others were rejected by reasoning, witho
 | Rows against indexes | Verdict |
 |---|---|
 | Compare digests of expected and stored entries | Needs the whole table at one index. Backups have that, and use it. |
-| Look up each entry | Chosen for the command. Random reads are too slow for the background, which samples. An index that is damaged on a minority still differs between nodes in every pass. |
+| Look up each entry | Chosen for the command, until [sums that follow the writes](sequential-check.md) replaced it. Random reads are too slow for the background, which samples. An index that is damaged on a minority still differs between nodes in every pass. |
 
 **Decisions.**
 

@@ -120,4 +120,4 @@ Four idle-class processes created, wrote, renamed, synced and deleted files in t
 
 ## Not scheduled
 
-The deletion of whole directories (replaced tables after a snapshot, released checkpoints), the zeroes of new log segments, which have a pace of their own, and the reads of consistency checks.
+The deletion of whole directories (replaced tables after a snapshot, released checkpoints), the zeroes of new log segments, which have a pace of their own, and the reads of the background consistency check.
