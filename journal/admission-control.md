@@ -102,3 +102,14 @@ other writes in the log, which only a transaction of several entries would avoid
 
 **With five nodes on two cores of the loaded machine, two concurrent updates of 140,000 rows still depose the primary,** in two of two runs. Marking falls behind, and a collection of 1.7 to 2.6 s exceeds the announced 1,350 ms.
 A timeout that follows the primary's recent stalls would cover that. It needs a new peer message, and was not built.
+
+A review then cut the objects of an updated row from ten to seven, and built entries in chunks. **The case still promotes,** once in one run before and once in one after, on two cores that a load average of 130 shared.
+
+| Run | What preceded the promotion |
+|---|---|
+| Before | A collection of 700 ms that grew the heap, and then 1.3 s in which the replication thread did not run |
+| After | Marking fell behind, the young generation filled the heap, and four evacuation failures led to a collection of 1,665 ms |
+
+On a quiet machine with 16 cores, one run each, the longest gaps beside 100,000 rows were 227 and 494 ms, with pauses of at most 58 ms. **So collections are not most of that gap,** as we had guessed.
+The replication and fsync of the one large entry are the suspect. With `-XX:NewSize=32m -XX:MaxGCPauseMillis=30` the gaps were 294 and 197 ms. Such a young generation might also avoid the evacuation failures, but was not tried on two cores or under the main job.
+A longer timeout after recent stalls needs no new message, since replicas measure silences, but it would break the 1,450 ms that `PromotionScenarioTest` requires.

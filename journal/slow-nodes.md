@@ -51,6 +51,10 @@ The host had 1.6 to 2.6 idle cores on average, and bursts in between. Time in th
 A stopped process, a used-up quota and a neighbor that takes all cores still count. Higher thresholds would instead have missed the pause of 200 ms in every second.
 The quota was read only at the root of control groups of version 2, so that of a systemd unit looked like whole cores. Every level of both versions is now read.
 
+The logs of those moves showed three more weaknesses, of which none had caused a move yet. Reads of 15 to 17 ms may have been waits for a processor, which the probe now subtracts.
+A peer reported its median idle time, and now reports the second lowest of six. Nodes of the small profile now compare only severe delays of their disks.
+Disabling the detection in integration tests was tried and reverted, because they must test the defaults.
+
 The limit for reads was first 0.5. A disk of 400 reads/s, which the process's counters showed as 800, then passed only beside a peer of 0.6 ms, and one handover came 3 s late.
 Equal volumes that are capped far below 3,000 reads/s still look unequal under overload; only the bounds on the rate limit those moves.
 
