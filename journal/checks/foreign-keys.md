@@ -21,6 +21,8 @@ A check of [foreign keys](../foreign-keys.md) by a model that did not write them
 | Django 6.0: `migrate` forward and back, widening a key, `flush`, `inspectdb`, fixtures, every admin page | Works. 1235 remains for deletions with a join, windows, `JSON_OBJECT`, `JSON_ARRAY`, `STDDEV_POP`, `CHAR`, `ORD` and trigonometry. |
 | Hibernate 7.1 with Flyway 13: migrations, `validate`, `update`, `create-drop`, `clean`, queries, locks | Works. 1235 remains for bulk writes with a join, `STR_TO_DATE` and `>= ALL`. |
 
+After the fixes, `ForeignKeyMigrationIT`, `ForeignKeyDifferentialIT`, `ForeignKeyFaultIT` and `CascadeImportIT` passed once on two cores beside busy loops, in 76, 205, 179 and 49 s.
+
 ## Seeded defects
 
 | Defect | Earlier tests | Added |
