@@ -115,6 +115,86 @@ The host was overloaded throughout, and more so in the unpaced runs, so this ser
 The limit shortens the collapse at the same rate, and does not prevent it. Both sides wrote 360 to 590 MiB/s in the 12 s before the migration, where 3811d52e had written 190 to 370 on another machine,
 with a write p99 of 6 to 11 ms. So the limit is not the cause of that difference.
 
+## Later runs of that code
+
+`main-job --t0 8s --cool-down 10s --no-verify`. "No log" is f87d35b1 with a binary log retention of 0; it ran directly after f87d35b1 and shares its withheld time. None was valid.
+
+| Commit | Rows/s | Write p99 before → during, ms | Failover gap, ms | Failed besides the ratio | Withheld, s |
+|---|---|---|---|---|---|
+| e264f3f8 | 152,204; 241,952; 253,608 | 13.8 → 121; 6.8 → 17.9; 9.9 → 16.0 | 138; 120; 94 | The first is void | 258; 5.7; 1.8 |
+| f87d35b1 | 155,755; 171,713; 148,035 | 9.3 → 18.2; 8.5 → 20.3; 7.9 → 141 | 135; 126; 289 | Apply lag in the first; window and p99.9 in the third | 13; 16; 51 |
+| No log | 175,141; 182,508; 134,363 | 8.1 → 15.7; 7.0 → 14.1; 8.3 → 28.4 | 253; 184; 355 | Apply lag in the first and third; window in the third | |
+
+`bench load --rows 1000000 --warm-up 15s --duration 10s --no-verify`, alternating: write p99 was 4.06, 4.17 and 5.39 ms at e264f3f8, and 5.23, 5.77 and 5.33 ms at 0aef8137.
+The primary used 2.5 to 2.7 and 2.3 to 2.4 cores; 1 to 12 s were withheld.
+
+## The search for a valid run
+
+**Each row is one run, so no difference here is a measured gain.** 3 million rows unless cold, unverified and with a cool-down of 1 to 15 s unless marked "full".
+"Cold" is 12 million rows with `--cold --node-memory 1536MiB` and a third of the load. T0 is the value of `--t0`. Merges that existed only for a run are given as sums.
+The generator is the commit's own; 0.2.0's servers ran under the newer one, with `--launcher`. From a4f2be83 on, the harness waits for the bulk load's compactions.
+
+| Code | T0, s | Rows/s | Write p99, ms | Failed limits | Withheld, s |
+|---|---|---|---|---|---|
+| f05dc07f | 8 | 145,917 | 9.1 → 27.8 | Ratio, window, apply lag, cut-over gap | 55, with its control |
+| Its control | 8 | | 7.6 → 11.8 | Ratio | |
+| f05dc07f | No faults | 228,100 | 5.5 → 98 | Ratio, window, p99.9 | 0.8 |
+| Without the worker | No faults | 391,640 | 6.1 → 14.7 | Ratio | 0.8 |
+| Without the worker | 8 | 122,122 | 6.6 → 263 | Ratio, window, p99.9 | 5.1 |
+| f05dc07f on tmpfs | 8 | 167,669 | 6.3 → 23.6 | Ratio, window | 34 |
+| 02870626: fixed budget, smoothed writes | No faults | 129,469 | 8.5 → 335 | Ratio, window, p99.9 | 60 |
+| The same in the worker | No faults | 138,772 | 7.4 → 9.1 | None | 1.5 |
+| Only the fixed budget | No faults | 170,317 | 5.9 → 10.8 | Ratio | 1.0 |
+| Budget, smoothing, trap limits 0 | 15 | 121,963 | 7.7 → 10.1 | None | 1.2 |
+| Budget, smoothing | 15 | 119,362 | 5.7 → 21.6 | Ratio, window | 2.9 |
+| baba9716, cold | No faults | 141,078 | 15.8 → 174 | Ratio, both windows, both p99.9 | 2.6 |
+| a4f2be83 | No faults | 156,819 | 6.3 → 9.5 | Ratio | 9.2 |
+| With its switches and allocated log segments | No faults | 182,900 | 8.5 → 9.3 | None | 2.0 |
+| With its switches and trap limits 0 | 13 | 123,735 | 10.1 → 14.2 | None | 15 |
+| The same, replicas first | 13 | 127,832 | 11.5 → 34 | Ratio, window | 1.5 |
+| 435f1df0, cold | 50 | 134,914 | 8.8 → 13.6 | Ratio, read window | 51 |
+| 435f1df0 | 15 | 452,516 | 23.1 → 17.3 | Void: done before the kill | 7.5 |
+| 3ffbd11a | 13 | 109,485 | 3,171 → failed requests | Most | 1,602 |
+| 3ffbd11a + larger young generation | 13 | 153,329 | 60 → 1,467 | Void | 688 |
+| The same | No faults | 228,272 | 9.7 → 20.6 | Ratio | 21 |
+| The same, cold | 50 | 165,927 | 12.6 → 23.2 | Ratio, both windows | 2.1 |
+| 7ff62496 + larger young generation | 13 | 185,199 | 38 → 24.2 | Both windows, level-0 files | 56 |
+| B: that + C2 in the idle class | 13 | 163,557 | 18.4 → 37 | Ratio, both windows, p99.9 | 90 |
+| B, trap limits 1 | 13 | 207,747 | 11.7 → 11.9 | A node not migrated after 4 s | 3.0 |
+| B, trap limits 0 | 13 | 178,192 | 8.7 → 10.4 | None | 0.9 |
+| B | No faults | 167,078 | 7.9 → 8.9 | None | 1.2 |
+| B, cold | 50 | 157,525 | 6.8 → 15.4 | Ratio, both windows | 2.8 |
+| 0.2.0 | 8 | 172,275 | 12.9 → 489 | Void | 166 |
+| B, trap limits 1, full | 17 | 127,640 | 117 → 380 | Ratio, both windows, p99.9 | 216 |
+| B | 17 | 154,170 | 15.3 → 77 | Void | 210 |
+| 0.2.0 | 8 | 153,681 | 12.2 → 220 | Void | 219 |
+| B, trap limits 0, full | 17 | 182,713 | 16.6 → 27.3 | Ratio, window | 162 |
+
+Five runs with faults on tmpfs (2.5 million rows), two that rotated thread priorities, and two with traced cut-overs (gaps of 11.9 ms pipelined and 21.7 ms serial) belong to the entries on those subjects.
+
+- **The control missed the ratio too** (1.55). With three voters, two of them restarted, every pause of one delays every write.
+- **The disk behaves like a token bucket.** After a few GiB at 700 to 900 MiB/s it gives 310 to 380, and an fsync takes 30 to 300 ms. The load alone wrote about 220 MiB/s.
+- **A migration of 15 s may have only 150 ms of slow writes.** The first quarter second after the submission, with a p99 of 19 to 46 ms, took most of that until the scans were staggered.
+- **The bulk load left 3 to 4 GB of compactions on each cold node,** which took 8 cores during the baseline. The harness now waits for them, and polls the progress during the baseline too.
+- **A wrong conclusion:** the runs with no failed limit looked like success. Their p99 during the migration was 9 to 14 ms, as in the runs that failed. They passed because their baseline had a few
+  spikes, and was 7.4 to 10.1 ms where 0.2.0 has 5 to 7. That is the slower start that the benchmark forbids.
+
+## Full runs
+
+Verified, with the cool-down of 60 s and the default configuration, in the order of the runs. The runs of 0.2.0 are unverified and short; they give the p99 before the migration.
+
+| Commit | T0, s | Rows/s | Write p99, ms | Failed limits | Withheld, s |
+|---|---|---|---|---|---|
+| 0.2.0 | 8 | 76,029 | 25,149 → failed requests | Most | 1,640 |
+| b441de94 | No faults | 110,792 | 1,815 → 4,668 | Void | 2,735, with the next |
+| b441de94 | 27.1 | 120,943 | 26.4 → 2,535 | Void | |
+| 0.2.0 | 8 | 124,213 | 22.2 → failed requests | Most | 511 |
+| b441de94 | 16 | 145,714 | 12.1 → 67 | Ratio, both windows, read p99.9 | 408 |
+| 0.2.0 | 8 | 235,224 | 5.1 → 17.1 | Ratio; a node not migrated after 1 s | 121, none while measured |
+| b441de94 | 16 | 180,460 | 5.1 → 11.1 | Ratio | 0.9 |
+
+No verified run found a wrong row or index entry. In the last one, the slowest 1% of writes waited 3.3 ms in queues, 2.9 for replication and 1.7 for the fsync; before the migration 0.8, 0.8 and 1.6.
+
 ## What went wrong
 
 Omitting the warm-up run was meant to save time, since each run starts new processes. But the first run was the most disturbed one in
