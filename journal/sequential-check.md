@@ -48,12 +48,12 @@ Three nodes with 1 GiB, 3 million rows with three indexes, 2,000 writes a second
 On a machine with a load average of 170, one run gave 500,000 entries a second with cached files and 377,000 with evicted ones. The scanning thread used 0.5 to 0.6 µs and 0.01 read calls for an entry.
 **No run on a quiet machine was available,** and the 2,600 are from another day's loaded machine. The effect on clients' latency was not measured.
 
-## One check for a backup
+## One check for a backup: reverted
 
-A backup ran a whole check before the copy, to choose its source, and one after it. The first now stops after a million entries. Alone, the second would confirm a damaged copy whose source was repaired meanwhile,
+A backup runs a whole check before the copy, to choose its source, and one after it. In `e0181474` the first stopped after a million entries. Alone, the second would confirm a damaged copy whose source was repaired meanwhile,
 so the command also requires that no snapshot has replaced the source's tables. After a fault, the next attempt checks everything first, which lets `--allow-unconfirmed` end with a copy.
 
-What it costs: damage that a client overwrites between the checkpoint and the comparison of its range was missed only if it had arisen after the first check. Now older damage can be missed that way too, unless the copy's indexes show it.
+**It was reverted, because it weakened the verification of a backup:** damage that a client overwrites between the checkpoint and the comparison of its range was missed only if it had arisen after the first check. With it, older damage could be missed that way too, unless the copy's indexes show it.
 Comparing the copy's own digest would close that gap. The other nodes would have to compute theirs for the checkpoint's index, by following all row changes as an audit follows keys. That is not built.
 
 ## Not changed

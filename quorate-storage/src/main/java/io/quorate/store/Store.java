@@ -106,11 +106,6 @@ public final class Store implements AutoCloseable {
         return importTargets;
     }
 
-    /** Returns an id that a restart keeps, and that changes when a snapshot replaces the tables. */
-    public String readGenerationId() {
-        return directory.readGenerationId();
-    }
-
     public Applier getApplier() {
         return applier;
     }

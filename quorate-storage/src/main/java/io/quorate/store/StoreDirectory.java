@@ -43,16 +43,6 @@ final class StoreDirectory {
         return resolveGeneration(generation);
     }
 
-    /** Includes the directory's inode, because the numbers start again on an empty disk. Thread-safe. */
-    synchronized String readGenerationId() {
-        Path path = getCurrentPath();
-        try {
-            return path.getFileName() + "/" + Files.getAttribute(path, "unix:ino");
-        } catch (IOException e) {
-            throw new StoreException("cannot read the attributes of " + path, e);
-        }
-    }
-
     /** Returns a directory for {@link #installGeneration} that opens as an empty store. */
     Path createEmptyDirectory() {
         try {
@@ -63,7 +53,7 @@ final class StoreDirectory {
     }
 
     /** Durably makes {@code source}, a directory on the same file system, the current generation. */
-    synchronized void installGeneration(Path source) {
+    void installGeneration(Path source) {
         try {
             Files.move(source, resolveGeneration(generation + 1), StandardCopyOption.ATOMIC_MOVE);
             Directories.syncDirectory(root);

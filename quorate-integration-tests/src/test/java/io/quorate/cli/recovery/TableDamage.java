@@ -14,8 +14,6 @@ import io.quorate.testing.Polling;
 import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.Comparator;
@@ -65,23 +63,6 @@ record TableDamage(ClusterFixture cluster) {
     /** Restarts {@code nodeId}, which flushes its tables. */
     void restartNode(String nodeId) {
         stopAfterApply(nodeId);
-        cluster.startProcess(nodeId);
-        cluster.waitUntilHealthy(RecoveryFixture.GROUP);
-    }
-
-    /** Restarts {@code nodeId} with the same data in a later generation, as after a snapshot. */
-    void renumberGeneration(String nodeId) {
-        stopAfterApply(nodeId);
-        Path directory = getTablesDirectory(nodeId);
-        try {
-            Path generation = Directories.listChildren(directory).stream()
-                    .filter(path -> path.getFileName().toString().startsWith("generation-"))
-                    .findFirst()
-                    .orElseThrow();
-            Files.move(generation, directory.resolve("generation-1000"));
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
         cluster.startProcess(nodeId);
         cluster.waitUntilHealthy(RecoveryFixture.GROUP);
     }

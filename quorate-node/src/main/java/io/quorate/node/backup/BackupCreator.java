@@ -41,8 +41,6 @@ public final class BackupCreator {
 
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(250);
     private static final int MAX_ATTEMPT_COUNT = 3;
-    /** A few seconds of a check. A larger group is compared completely only after the copy. */
-    private static final long MAX_SELECTION_ENTRY_COUNT = 1_000_000;
 
     private final AdminClient client;
     private final BackupRequest request;
@@ -56,14 +54,9 @@ public final class BackupCreator {
     private volatile Deadline sourceDeadline = Deadline.after(SOURCE_TIMEOUT);
 
     public BackupCreator(ClusterClient cluster, BackupRequest request) {
-        this(cluster, request, MAX_SELECTION_ENTRY_COUNT);
-    }
-
-    /** The check that selects the first source stops after {@code maxSelectionEntryCount} entries. */
-    public BackupCreator(ClusterClient cluster, BackupRequest request, long maxSelectionEntryCount) {
         this.request = request;
         client = cluster.getAdminClient();
-        selector = new SourceSelector(cluster, request, maxSelectionEntryCount);
+        selector = new SourceSelector(cluster, request);
         download = new IncomingDirectory(request.directory().resolve("incomplete"));
         transferFile = request.directory().resolve("transfer-id");
     }

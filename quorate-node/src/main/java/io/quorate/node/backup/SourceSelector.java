@@ -3,14 +3,10 @@ package io.quorate.node.backup;
 import io.quorate.base.Deadline;
 import io.quorate.base.OperationException;
 import io.quorate.cluster.admin.ClusterClient;
-import io.quorate.cluster.admin.Empty;
-import io.quorate.cluster.admin.GroupMember;
 import io.quorate.cluster.admin.GroupView;
 import io.quorate.cluster.admin.NodeStatus;
-import io.quorate.cluster.admin.check.CheckApi;
 import io.quorate.cluster.admin.check.CheckReport;
 import io.quorate.cluster.admin.check.GroupCheck;
-import io.quorate.store.GroupVersion;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
@@ -31,11 +27,8 @@ final class SourceSelector {
 
     private final ClusterClient client;
     private final BackupRequest request;
-    /** The entries after which a check before the copy stops, from group version 4. */
-    private long maxSelectionEntryCount;
 
-    SourceSelector(ClusterClient client, BackupRequest request, long maxSelectionEntryCount) {
-        this.maxSelectionEntryCount = maxSelectionEntryCount;
+    SourceSelector(ClusterClient client, BackupRequest request) {
         this.client = client;
         this.request = request;
     }
@@ -59,11 +52,8 @@ final class SourceSelector {
     BackupSource selectSource(@Nullable String resumedId, Set<String> excludedIds, Set<String> failedIds) {
         Instant selectionTime = Instant.now();
         OptionalLong acknowledgedIndex = waitForAcknowledgedIndex();
-        long entryLimit = hasVersion4() ? maxSelectionEntryCount : Long.MAX_VALUE;
-        CheckReport report = acknowledgedIndex.isPresent() ? runCheck(entryLimit) : null;
-        boolean isPartial = report != null && report.entryCount() >= entryLimit;
-        Predicate<NodeStatus> isConfirmed = status ->
-                report != null && (isPartial ? report.isConfirmedSoFar(status.id()) : report.isConfirmed(status.id()));
+        CheckReport report = acknowledgedIndex.isPresent() ? runCheck() : null;
+        Predicate<NodeStatus> isConfirmed = status -> report != null && report.isConfirmed(status.id());
         GroupView view = client.readGroup(request.group());
         NodeStatus source = view.listStatuses().stream()
                 .filter(status -> request.sourceId() == null || status.id().equals(request.sourceId()))
@@ -82,31 +72,15 @@ final class SourceSelector {
             reportUnconfirmed("the consistency check did not confirm the data of "
                     + Objects.requireNonNullElse(request.sourceId(), "any node"));
         }
-        GroupMember member = view.findNode(source.id()).orElseThrow().member();
-        String generationId = null;
-        if (isPartial && isConfirmed.test(source)) {
-            try {
-                generationId = fetchGenerationId(member);
-            } catch (OperationException e) {
-                request.diagnostics().accept("warning: " + OperationException.describeCause(e));
-                maxSelectionEntryCount = Long.MAX_VALUE;
-                return selectSource(resumedId, excludedIds, failedIds);
-            }
-        }
         return new BackupSource(
-                member, acknowledgedIndex.orElse(1), selectionTime, isConfirmed.test(source), generationId);
+                view.findNode(source.id()).orElseThrow().member(),
+                acknowledgedIndex.orElse(1),
+                selectionTime,
+                isConfirmed.test(source));
     }
 
-    /** Checks all of {@code source} after its checkpoint. After a fault, the next selection compares all data first. */
+    /** Checks {@code source} again, for a difference that arose between the first check and the checkpoint. */
     CheckReport.Result recheckSource(BackupSource source) {
-        CheckReport.Result result = compareSource(source);
-        if (result == CheckReport.Result.INCONSISTENT) {
-            maxSelectionEntryCount = Long.MAX_VALUE;
-        }
-        return result;
-    }
-
-    private CheckReport.Result compareSource(BackupSource source) {
         String id = source.member().id();
         try {
             for (int attempt = 0; attempt < MAX_RECHECK_COUNT; attempt++) {
@@ -117,13 +91,13 @@ final class SourceSelector {
                                         .findStatus(source.member().httpAddress(), ClusterClient.STATUS_TIMEOUT)
                                         .isPresent(),
                                 POLL_INTERVAL);
-                CheckReport report = runCheck(Long.MAX_VALUE);
+                CheckReport report = runCheck();
                 if (report.findings().stream()
                         .anyMatch(finding -> finding.nodes().contains(id))) {
                     return CheckReport.Result.INCONSISTENT;
                 }
                 if (report.isConfirmed(id)) {
-                    return hasSameTables(source) ? CheckReport.Result.CONSISTENT : CheckReport.Result.INCONSISTENT;
+                    return CheckReport.Result.CONSISTENT;
                 }
             }
         } catch (OperationException e) {
@@ -147,36 +121,9 @@ final class SourceSelector {
         return index;
     }
 
-    /** A repair would hide damage that the copy has, and that a partial check before the copy has not reached. */
-    private boolean hasSameTables(BackupSource source) {
-        if (source.generationId() == null || source.generationId().equals(fetchGenerationId(source.member()))) {
-            return true;
-        }
-        request.diagnostics()
-                .accept("warning: a snapshot has replaced the tables of node %s during the backup"
-                        .formatted(source.member().id()));
-        return false;
-    }
-
-    private String fetchGenerationId(GroupMember member) {
-        return client.getAdminClient()
-                .call(member.httpAddress(), CheckApi.GENERATION, Empty.INSTANCE, RESTART_TIMEOUT)
-                .id();
-    }
-
-    /** Returns false while the group has no primary. */
-    private boolean hasVersion4() {
-        return client.readGroup(request.group())
-                .findPrimaryStatus()
-                .map(NodeStatus::groupVersion)
-                .filter(versions -> versions.applied() >= GroupVersion.V4.getNumber())
-                .isPresent();
-    }
-
-    /** From group version 4 an exhaustive check makes no lookups, and is faster than one with a sample. */
-    private CheckReport runCheck(long entryLimit) {
-        CheckReport report = new GroupCheck(client, request.group(), request.deadline(), request.diagnostics())
-                .runPartialPass(hasVersion4(), entryLimit);
+    private CheckReport runCheck() {
+        CheckReport report =
+                new GroupCheck(client, request.group(), request.deadline(), request.diagnostics()).runPass(false);
         report.findings().forEach(finding -> request.diagnostics().accept("warning: " + finding.formatDescription()));
         return report;
     }

@@ -68,9 +68,6 @@ public final class CheckService implements SnapshotInstaller.Guard, AutoCloseabl
 
     public void registerRoutes(HttpRoutes routes, PrometheusRegistry registry) {
         routes.addEndpoint(CheckApi.PLAN, _ -> runner.planPass());
-        routes.addEndpoint(
-                CheckApi.GENERATION,
-                _ -> new CheckApi.Generation(context.store().readGenerationId()));
         routes.addAction(CheckApi.VERIFY_FILES, _ -> context.store().verifyFiles());
         routes.addAction(CheckApi.VERIFY_SOURCE, _ -> repairStarter.verifySource());
         routes.addEndpoint(CheckApi.STEP, runner::runPacedStep);

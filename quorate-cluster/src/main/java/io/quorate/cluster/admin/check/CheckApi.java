@@ -23,10 +23,6 @@ public final class CheckApi {
     public static final Endpoint<Empty, Empty> VERIFY_SOURCE =
             Endpoint.ofCommand("check/verify-source", Empty.class, Empty.class);
 
-    /** On any node, from group version 4. */
-    public static final Endpoint<Empty, Generation> GENERATION =
-            Endpoint.ofQuery("check/generation", Empty.class, Generation.class);
-
     /** Makes the group repair every node whose data differs from that of one node. */
     public static final Endpoint<RepairRequest, Empty> REPAIR =
             Endpoint.ofCommand("check/repair", RepairRequest.class, Empty.class);
@@ -34,9 +30,6 @@ public final class CheckApi {
     private CheckApi() {}
 
     public record RepairRequest(String source) {}
-
-    /** {@code id} changes when a snapshot replaces the node's tables, as in a repair. */
-    public record Generation(String id) {}
 
     public record Plan(List<ScanPosition> positions) {}
 

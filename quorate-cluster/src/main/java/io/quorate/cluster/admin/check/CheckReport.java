@@ -25,12 +25,4 @@ public record CheckReport(
     public boolean isConfirmed(String nodeId) {
         return nodes.stream().anyMatch(node -> node.id().equals(nodeId) && node.result() == Result.CONSISTENT);
     }
-
-    /** Like {@link #isConfirmed}, for the ranges that a partial pass has compared. */
-    public boolean isConfirmedSoFar(String nodeId) {
-        return nodes.stream()
-                .anyMatch(node -> node.id().equals(nodeId)
-                        && node.result() != Result.INCONSISTENT
-                        && node.confirmedRangeCount() == rangeCount);
-    }
 }

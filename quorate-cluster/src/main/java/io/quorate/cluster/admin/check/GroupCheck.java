@@ -49,7 +49,6 @@ public final class GroupCheck {
     private long logIndex;
     private long rangeCount;
     private long entryCount;
-    private long maxEntryCount = Long.MAX_VALUE;
     private boolean isRescanning;
 
     public GroupCheck(ClusterClient client, GroupConfig group, Deadline deadline, Consumer<String> progressListener) {
@@ -57,12 +56,6 @@ public final class GroupCheck {
         this.group = group;
         this.deadline = deadline;
         this.progressListener = progressListener;
-    }
-
-    /** Like {@link #runPass}, but starts no step after {@code entryLimit} entries. No node is confirmed if it reaches that. */
-    public CheckReport runPartialPass(boolean exhaustive, long entryLimit) {
-        maxEntryCount = entryLimit;
-        return runPass(exhaustive);
     }
 
     /** {@code exhaustive} is that of {@link CheckApi.StepRequest}. */
@@ -75,7 +68,7 @@ public final class GroupCheck {
                                 .filter(position -> !scannedKeyspaceIds.contains(position.keyspaceId()))
                                 .toList(),
                         next -> new CheckApi.StepRequest(next, exhaustive, auditId, null)));
-        boolean hasScannedAll = entryCount < maxEntryCount && rescanTables() && hasScannedPlans;
+        boolean hasScannedAll = rescanTables() && hasScannedPlans;
         List<CheckReport.NodeResult> nodes = comparedCounts.keySet().stream()
                 .map(id -> describeNode(id, hasScannedAll))
                 .toList();
@@ -117,7 +110,7 @@ public final class GroupCheck {
             List<ScanPosition> positions, Function<List<ScanPosition>, CheckApi.StepRequest> requestFactory) {
         boolean hasScannedAll = true;
         CheckPass pass = new CheckPass(positions);
-        while (!pass.isFinished() && entryCount < maxEntryCount) {
+        while (!pass.isFinished()) {
             CheckApi.StepResult step = runStep(requestFactory.apply(pass.listNextPositions()));
             logIndex = step.logIndex();
             step.ranges().forEach(this::recordRange);
