@@ -41,11 +41,20 @@ all nodes, a MySQL 8.4 replica and a table restored from the archive, and runs `
 | 1 | 429,000 | A kill or pause of the primary, or a kill of all nodes, at the first read of the new layout; a switchover and a cancel that race with `complete`; three kills after left-out nodes had caught up | 6 | 0 |
 | 2 | 302,000 | An upgrade from 0.2.0 during two builds, with a check before and after a cut-over in the mixed group. Five kills while left-out nodes still showed the old layout: of such a node, of the primary, and of the primary and a ready replica | 7 | 0, besides joins that the script sent to 0.2.0, which refuses them |
 | 3 | 296,000 | A slow replica while the others lag by 600 ms; a slow primary, which handed over; two kills of the primary among continuous large updates; a left-out majority; a cancel | 4 | 0 |
+| 4, on 7ea7d653, the last change of the product | 348,000 | One round of each of these 11 faults, without the upgrade, while `group check` ran repeatedly | 9 | 0 |
 
 - With one ready and two left-out nodes as the only survivors, the longest write gap was 0.78 s.
-- In run 3 the slow replica went from 9 sessions to 2, and no session read older data. In a second such round the sessions stayed.
-- Heap histograms in run 3 showed a unique-key filter on the four nodes that were up. The three runs had 29,000 inserts of duplicates, and all were refused.
+- The slow replica went from 9 sessions to 2 in run 3, and from 16 to 7 in run 4, and no session read older data. In one other such round the sessions stayed.
+- Heap histograms in run 3 showed a unique-key filter on the four nodes that were up. The four runs had 38,000 inserts of duplicates, and all were refused.
 - The process that holds a node's memory ended with its node after `SIGKILL` and `SIGTERM`. While it was stopped, the killed node's port closed and the node restarted. Its own death left the node running.
+
+## The sequential check
+
+During run 4, 13 [checks](../sequential-check.md) of up to 1.45 million entries overlapped the writes, rewrites, kills and pauses. None had a finding: nine were `consistent`, and four `incomplete`.
+
+In a separate run under the same writes, patched nodes omitted one index entry on all nodes, and later changed one byte of a row on one node. The check reported the first although
+its primary was killed 4 s after the command started, and named the right node for the second. It took 14 s for the first, and about a minute with both defects. The script counted
+the first as undetected, because it looked for the finding's name in the text output.
 
 ## By reading
 
