@@ -192,8 +192,13 @@ Verified, with the cool-down of 60 s and the default configuration, in the order
 | b441de94 | 16 | 145,714 | 12.1 → 67 | Ratio, both windows, read p99.9 | 408 |
 | 0.2.0 | 8 | 235,224 | 5.1 → 17.1 | Ratio; a node not migrated after 1 s | 121, none while measured |
 | b441de94 | 16 | 180,460 | 5.1 → 11.1 | Ratio | 0.9 |
+| c54d1bfb, cold; another machine | 65 | 167,530 | 782 → 739 | Both windows, both p99.9 | 133 |
+| c54d1bfb | 16 | 132,673 | 7.9 → 68 | Ratio, write window, write p99.9 | 2.9 |
+| c54d1bfb | 16 | 126,946 | 32 → 26.2 | Write window | 70 |
+| c54d1bfb, cold; unverified, cool-down 15 s | 65 | 152,836 | 7.2 → 17.7 | Ratio, write window | 2.4 |
 
-No verified run found a wrong row or index entry. In the last one, the slowest 1% of writes waited 3.3 ms in queues, 2.9 for replication and 1.7 for the fsync; before the migration 0.8, 0.8 and 1.6.
+The slowest writes of both cold runs, and of the run with 68 ms, waited for the fsync. The first cold run had two stalls of reads and writes of about 1 s, one of them before the migration.
+0.2.0 was not run cold. No verified run found a wrong row or index entry. In the run with 11.1 ms, the slowest 1% of writes waited 3.3 ms in queues, 2.9 for replication and 1.7 for the fsync; before the migration 0.8, 0.8 and 1.6.
 
 ## What went wrong
 
