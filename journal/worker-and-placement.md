@@ -37,3 +37,7 @@ In the second and fifth runs the placement of the request threads changed every 
 | One processor each, and all other threads on the rest | 14.9; 25.7 | 13.1; 27.8 |
 | That, with nice -10 for replication, the log and the collector | | 12.2; 24.0 |
 | Only that priority | | 12.1; 27.2 |
+
+## With the closed-loop pacer
+
+**Question for separate machines.** Do the routers' spill, the placement and the pacer keep the limits? If the pacer stays at its floor without keeping them, is a shorter migration at a higher floor better?
