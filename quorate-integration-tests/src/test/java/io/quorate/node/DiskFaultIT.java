@@ -175,7 +175,7 @@ class DiskFaultIT {
 
     @Test
     void failedFsyncStopsPrimaryAndGroupContinues() throws Exception {
-        promoteFaultyNode(getDataDirectory()).startFault(Fault.FAILED_FSYNC);
+        promoteFaultyNode(getDataDirectory().resolve("log")).startFault(Fault.FAILED_FSYNC);
         writeUntilFailover();
         waitUntil(
                 faultyNode + " has stopped",
