@@ -41,3 +41,23 @@ In the second and fifth runs the placement of the request threads changed every 
 ## With the closed-loop pacer
 
 **Question for separate machines.** Do the routers' spill, the placement and the pacer keep the limits? If the pacer stays at its floor without keeping them, is a shorter migration at a higher floor better?
+Five client machines with a router each, four of them readers; a round trip of 2 ms; 32 million rows with faults. One run each, on different machines. **Neither was valid.**
+
+| | `d039d053`, defaults; verified, all rows right | `d9dd37fe`, a floor of 2.5 processors instead of 0.6 |
+|---|---|---|
+| **Time; rows/s** | **264 s; 121,267** | 252 s; 127,117 |
+| Write p50; p99 before, ms | 11; 35 | 18; 203. The group barely held the load. |
+| Write p99; read p99 during, ms | 10,796; 4,643 | 27,448; 7,269 |
+| Ready: first; third; last | 225; 254; 264 s | 146; 237; 252 s |
+| Write gap at the kill; at the cut-over, ms | 217; 44 | 381; 14 |
+| Withheld late in the migration: a node, cores; a client machine | 0.3 to 0.8; 5 to 16% | 0.6 to 1.2; up to 22% |
+| Also | The backlog of the failover lasted 10 s. | The new primary was found slow, and handed over after 78 s. |
+
+Cores of the primary's 8 in the last 100 s of the first run: requests 1.9, compactions 1.1, apply and replication 1.0, the second write of each change 0.2, **the build 0.5,** interrupts and the tunnel about 0.8, idle 1.6, withheld 0.3.
+
+- **The rate halved against [the runs before this pacer](time-breakdown.md), and the limits still fail.** The hosts differ, so the pacer's own share is not established. The routers spread the reads evenly.
+- **Pacing the build cannot protect the clients here, because the build is the smaller cost.** Compactions and second writes grow with the time that a migration lasts. Writes held for 150 s, with a p99 of 30 to 55 ms, and then fell behind.
+- **Wrong guess: that the floor set the rate.** A higher one changed little. On a node with one idle core, the worker's threads wait for a processor four to seven times as long as they run.
+- With three replicas left, each serves 17,000 reads/s from about 30,000 disk reads/s, and is as busy as the primary.
+
+Next: make the requests and the compactions of a migrating node cheaper, before any more tuning of the pacer.
