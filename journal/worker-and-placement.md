@@ -51,7 +51,7 @@ Five client machines with a router each, four of them readers; a round trip of 2
 | Ready: first; third; last | 225; 254; 264 s | 146; 237; 252 s |
 | Write gap at the kill; at the cut-over, ms | 217; 44 | 381; 14 |
 | Withheld late in the migration: a node, cores; a client machine | 0.3 to 0.8; 5 to 16% | 0.6 to 1.2; up to 22% |
-| Also | The backlog of the failover lasted 10 s. | The new primary was found slow, and handed over after 78 s. |
+| Also | The backlog of writes after the failover lasted 10 s, and that of reads after a replica's kill about 17 s. | The new primary was found slow, and handed over after 78 s. |
 
 Cores of the primary's 8 in the last 100 s of the first run: requests 1.9, compactions 1.1, apply and replication 1.0, the second write of each change 0.2, **the build 0.5,** interrupts and the tunnel about 0.8, idle 1.6, withheld 0.3.
 
