@@ -88,4 +88,6 @@ The other tests of foreign keys and the archive are reviewed elsewhere.
 | `OverloadIT` | As strict. It waits for the same exact count, and a refused query still fails it. |
 | `FaultBenchIT` | As strict. Its nodes keep the former threshold of 512 waiting statements, so no recorded history has refusals at the default of 2,048. |
 | `UniqueKeyFilterTest`, `NodeEligibilityTest`, `FloatAssignmentTest`, `NodeMemoryTest`, `BuildStartTest`, `StoreTest`, `DefinitionCodecTest` | As strict, with a new precondition, flag, size or format number |
+| `SegmentPoolTest` (93303c45), second review | As strict as at f05dc07f, by reading. Its two cases (16 and 256 KiB for each sync) are the rows for Linux 6.8 with a journal, with the same bounds and content check. Nine rows are new. The host's own kernel and journal are not detected in this test. |
+| `DiskFaultIT.failedFsyncStopsPrimaryAndGroupContinues` (d03efa8c) | The test was wrong: it failed every fsync but accepted only the log's message, and the node stopped correctly when a table file's fdatasync failed first. As strict for the log: the assertions and timeouts are unchanged. No test then failed an fsync of the tables, which the old one did only by chance. The new `failedFsyncOfTablesStopsPrimaryAndGroupContinues` forces a flush; it passed its one run, on three cores. |
 | The others | Added cases or new arguments only |

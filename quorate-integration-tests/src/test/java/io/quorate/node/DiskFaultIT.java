@@ -183,6 +183,30 @@ class DiskFaultIT {
         assertThat(readNodeLog()).contains("cannot write or fsync the log: IOException: Input/output error");
     }
 
+    @Test
+    void failedFsyncOfTablesStopsPrimaryAndGroupContinues() throws Exception {
+        DiskFaultInjector injector = promoteFaultyNode(getDataDirectory().resolve("tables"));
+        int logOffset = readNodeLog().length();
+
+        injector.startFault(Fault.FAILED_FSYNC);
+        waitUntil(faultyNode + " has stopped", () -> {
+            try {
+                // Dropping a table flushes the store.
+                CLUSTER.executeSql(
+                        GROUP,
+                        "CREATE TABLE IF NOT EXISTS shop.scratch (id INT PRIMARY KEY)",
+                        "DROP TABLE shop.scratch");
+            } catch (SQLException _) {
+                // The primary can stop during either statement.
+            }
+            return !CLUSTER.getProcess(faultyNode).isRunning();
+        });
+        writeUntilFailover();
+
+        assertThat(readNodeLog().substring(logOffset))
+                .contains("stopping node " + faultyNode + " after a failure", "Input/output error");
+    }
+
     @ParameterizedTest
     @EnumSource(names = {"STALLED_FSYNC", "FULL_DISK"})
     void primaryStepsDownWithoutItsDiskAndRejoinsWithoutRestart(Fault fault) throws Exception {
