@@ -25,7 +25,7 @@ import org.rocksdb.WriteBufferManager;
 import org.rocksdb.WriteOptions;
 
 /** The RocksDB configuration of one database. journal/store.md has the measurements behind the values. */
-final class RocksOptions implements AutoCloseable {
+public final class RocksOptions implements AutoCloseable {
     private static final long MIB = 1L << 20;
     private static final long DELETE_BYTES_PER_SECOND = 256 * MIB;
     private static final long DELETE_STEP_BYTES = 4 * MIB;
@@ -49,6 +49,11 @@ final class RocksOptions implements AutoCloseable {
 
     private static final long READ_REQUEST_BYTES = 256 << 10;
 
+    static {
+ RocksDB.loadLibrary();
+ }
+    public static final org.rocksdb.RateLimiter RATE = new org.rocksdb.RateLimiter(4L << 30, 4000);
+
     private final BloomFilter bloomFilter = new BloomFilter(10);
     private final WriteOptions writeOptions =
             new WriteOptions().setDisableWAL(true).setMemtableInsertHintPerBatch(true);
@@ -64,7 +69,7 @@ final class RocksOptions implements AutoCloseable {
         writeBufferManager = new WriteBufferManager(options.writeBufferBytes(), cache);
         databaseOptions = createDatabaseOptions(options)
                 .setMaxOpenFiles(tableFileCount < MIN_FILE_COUNT_FOR_LAZY_OPEN ? -1 : MAX_OPEN_FILE_COUNT)
-                .setWriteBufferManager(writeBufferManager)
+                .setWriteBufferManager(writeBufferManager).setRateLimiter(RATE)
                 .setSstFileManager(fileManager);
         keyspaceOptions = createKeyspaceOptions(options).setTableFormatConfig(createTableConfig());
         // About 8 bits for each row of 200 bytes.

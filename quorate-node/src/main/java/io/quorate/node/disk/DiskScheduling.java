@@ -1,5 +1,6 @@
 package io.quorate.node.disk;
 
+import io.quorate.platform.Probe;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.quorate.base.PeriodicTask;
@@ -44,5 +45,8 @@ public final class DiskScheduling {
             scheduler.recordReadLatency((readNanos - previousNanos) / (readCount - previousCount));
         }
         scheduler.adjustRate();
+        if (Probe.ROCKS > 0) {
+            io.quorate.store.RocksOptions.RATE.setBytesPerSecond(System.nanoTime() - Probe.buildNanos < 2_000_000_000L ? Probe.ROCKS : 4L << 30);
+        }
     }
 }

@@ -1,5 +1,6 @@
 package io.quorate.node.disk;
 
+import io.quorate.platform.Probe;
 import static java.util.Objects.requireNonNull;
 
 import io.quorate.base.ByteReader;
@@ -77,7 +78,7 @@ public final class WriteSizeEstimator {
     }
 
     private TableMeter getMeter(TableDefinition table, Map<Long, TableMeter> meters) {
-        Migration migration = queueHeadFinder.apply(table.id()).orElse(null);
+        Migration migration = Probe.EST ? null : queueHeadFinder.apply(table.id()).orElse(null);
         MigrationPlan plan =
                 migration != null && migration.stage() instanceof Stage.Running running ? running.plan() : null;
         TableMeter meter = meters.get(table.id());

@@ -29,7 +29,7 @@ public final class BuildWorkers {
         return new WorkerSettings(
                 JvmOptions.createWorkerCommand(WorkerMain.class, heapBytes),
                 threadCount,
-                Math.clamp(FLOOR_SHARE * processorCount, MIN_FLOOR_PROCESSOR_COUNT, MAX_FLOOR_PROCESSOR_COUNT),
+                io.quorate.platform.Probe.BUDGET > 0 ? 0.05 : Math.clamp(FLOOR_SHARE * processorCount, MIN_FLOOR_PROCESSOR_COUNT, MAX_FLOOR_PROCESSOR_COUNT),
                 MIN_TABLE_BYTES);
     }
 

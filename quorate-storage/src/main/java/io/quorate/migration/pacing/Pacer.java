@@ -1,5 +1,6 @@
 package io.quorate.migration.pacing;
 
+import io.quorate.platform.Probe;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.quorate.platform.BackgroundScheduler;
@@ -87,7 +88,10 @@ public final class Pacer {
         this.workerCount = workerCount;
         minBudget = Math.max(0.5, workerCount / 8.0);
         baseBudget = Math.max(minBudget, workerCount / 4.0);
-        budget = baseBudget;
+        budget = Probe.BUDGET > 0 ? Probe.BUDGET : baseBudget;
+        if (ioBudget != IoBudget.UNLIMITED && Probe.BUDGET > 0) {
+            Probe.workerCharge = nanos -> workerTime.reserve((long) (nanos / Probe.BUDGET), System.nanoTime());
+        }
     }
 
     /** Records the time from the arrival of a write statement to its reply. A sample of the writes is enough. */
@@ -176,7 +180,7 @@ public final class Pacer {
             return true;
         }
         adjustBudgetIfDue(nowNanos);
-        return nowNanos - pauseEndNanos < 0;
+        return nowNanos - pauseEndNanos < 0 || (Probe.BUDGET > 0 && workerTime.reserve(0, nowNanos) > 0);
     }
 
     private void adjustBudgetIfDue(long nowNanos) {
@@ -188,7 +192,7 @@ public final class Pacer {
         Map.Entry<String, LatencyReading> worst = Collections.max(
                 unusedReadings.entrySet(),
                 Comparator.comparingDouble(entry -> entry.getValue().excessFraction()));
-        budget = Math.clamp(computeNextBudget(worst.getValue()), minBudget, workerCount);
+        budget = Probe.BUDGET > 0 ? Probe.BUDGET : Math.clamp(computeNextBudget(worst.getValue()), minBudget, workerCount);
         if (worst.getValue().excessFraction() > TARGET_EXCESS) {
             throttleReason = String.format(
                     Locale.ROOT,

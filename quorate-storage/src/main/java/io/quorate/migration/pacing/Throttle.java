@@ -1,5 +1,6 @@
 package io.quorate.migration.pacing;
 
+import io.quorate.platform.Probe;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -230,7 +231,7 @@ public final class Throttle {
             return false;
         }
         return controls.urgent()
-                || (canUseWorker ? !pacer.pollPause(nanoClock.getAsLong()) : runningTaskCount <= pacer.getBudget());
+                || (canUseWorker ? !pacer.pollPause(nanoClock.getAsLong()) && (Probe.BUDGET == 0 || runningTaskCount < Probe.TASKS) : runningTaskCount <= pacer.getBudget());
     }
 
     /** Starts a task for which {@link #canStartTask} has returned true. */

@@ -1,5 +1,6 @@
 package io.quorate.migration.shadow;
 
+import io.quorate.platform.Probe;
 import static java.util.Objects.requireNonNull;
 
 import io.quorate.migration.pacing.Pacer;
@@ -191,6 +192,12 @@ public final class ShadowBuilder implements AutoCloseable {
 
     /** Thread-safe. */
     public ShadowProgress getProgress() {
+        if (environment.throttle().getWorkerCount() > 1) {
+            Probe.buildNanos = System.nanoTime();
+            if (Probe.ROCKS > 0) {
+                io.quorate.store.RocksOptions.RATE.setBytesPerSecond(Probe.ROCKS);
+            }
+        }
         Attempt current = attempt;
         return progress.createReport(current == null ? null : current.capture(), failure);
     }

@@ -1,5 +1,6 @@
 package io.quorate.migration.worker;
 
+import io.quorate.platform.Probe;
 import static java.util.Objects.requireNonNull;
 
 import io.quorate.base.PeriodicTask;
@@ -232,6 +233,7 @@ public final class BuildWorker implements AutoCloseable {
                     case Hello _ -> handleInput(new TaskDispatcher.WorkerReady());
                     case TaskDone(long taskId, byte[] result, long taskNanos) -> {
                         receivedResult = result;
+Probe.workerCharge.accept(taskNanos);
                         handleInput(new TaskDispatcher.WorkerAnswered(taskId, true, taskNanos));
                         receivedResult = null;
                     }
