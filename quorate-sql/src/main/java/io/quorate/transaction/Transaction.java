@@ -418,7 +418,7 @@ public final class Transaction {
             }
             locks.releaseLocks(commit.pending);
         }
-        if (finishesPromptly) {
+io.quorate.base.T.few("submit"); if (finishesPromptly) {
             for (TableWrites writes : tables) {
                 getGate().recordSubmission(writes.writer);
             }

@@ -104,14 +104,14 @@ public final class StoredMigrations implements EntryHandler, MigrationEnvironmen
 
     @Override
     public ApplyResult applyEntry(long index, ByteReader body, Batch batch) {
-        MigrationEntry entry = MigrationEntry.decode(body);
+io.quorate.base.T.m("applyEntry"); MigrationEntry entry = MigrationEntry.decode(body);io.quorate.base.T.m("decoded");
         entry.findPlan().ifPresent(plan -> applier.blockIfStaged(plan.source().id()));
         stagesWrites = false;
         if (entry.includesCutOver()) {
             // A cut-over reads the written state, which must include every earlier entry and no part of this one.
             applier.writeBatch();
         }
-        return stateMachine.applyEntry(index, entry);
+ApplyResult rr = stateMachine.applyEntry(index, entry);io.quorate.base.T.m("applyEntry end"); return rr;
     }
 
     @Override
@@ -137,7 +137,7 @@ public final class StoredMigrations implements EntryHandler, MigrationEnvironmen
         }
         applier.getBatch().runAfterWrite(() -> {
             visibleMigrations = stateMachine.getMigrations();
-            listener.accept(migration);
+io.quorate.base.T.m("written"); listener.accept(migration);io.quorate.base.T.m("listened");
         });
     }
 
@@ -191,7 +191,7 @@ public final class StoredMigrations implements EntryHandler, MigrationEnvironmen
 
     @Override
     public long cutOver(Stage.Running stage) {
-        MigrationPlan plan = stage.plan();
+io.quorate.base.T.m("cutOver");        MigrationPlan plan = stage.plan();
         long formerCounter = store.getNextAutoIncrement(plan.source().id());
         long autoIncrement = stagesWrites ? plan.autoIncrement() : AutoIncrementStart.computeValue(store, plan);
         if (stagesWrites) {
@@ -205,7 +205,7 @@ public final class StoredMigrations implements EntryHandler, MigrationEnvironmen
             builds.completeLeftOutTable(stage);
         } else {
             applier.replaceTable(plan.target(), autoIncrement);
-            builds.finishBuild(stage, applier.getBatch());
+io.quorate.base.T.m("replaced"); builds.finishBuild(stage, applier.getBatch());
         }
         stateMachine
                 .getMigrations()
@@ -218,7 +218,7 @@ public final class StoredMigrations implements EntryHandler, MigrationEnvironmen
         if (getGroupVersion().isAtLeast(GroupVersion.V3)) {
             CounterHistory.recordCutOver(store, stateMachine.getMigrations(), plan, formerCounter);
         }
-        return applier.getCatalog().getSchemaVersion();
+io.quorate.base.T.m("cutOver end");        return applier.getCatalog().getSchemaVersion();
     }
 
     @Override

@@ -139,7 +139,7 @@ final class EntryCommitter {
                         if (resetsCounter && failure == null) {
                             hold.discardAutoIncrementCounter();
                         }
-                        hold.close();
+io.quorate.base.T.m("closing");io.quorate.base.T.budget=2; hold.close();io.quorate.base.T.m("closed");
                     });
                 })
                 .whenComplete((_, _) -> largeCommits.close());

@@ -365,9 +365,9 @@ final class MigrationDriver {
                 .encode();
         EntryCommitter committer = services.committer();
         RelatedTables related = services.planner().findRelatedTables(migration.spec(), running.plan());
-        boolean isPipelined = staysReady && related.equals(RelatedTables.NONE);
+        boolean isPipelined = staysReady && !Boolean.getBoolean("x.serial") && related.equals(RelatedTables.NONE);
         EntryCommitter.HeldAction action = earlierWrites -> {
-            long startNanos = System.nanoTime();
+            long startNanos = System.nanoTime();io.quorate.base.T.m("held"); earlierWrites.thenRun(() -> io.quorate.base.T.m("drained"));
             return holdLimit
                     .limitWait(earlierWrites
                             .thenCompose(_ -> isPipelined
@@ -377,7 +377,7 @@ final class MigrationDriver {
                                     ? confirmForeignKeys(migration, running, related)
                                     : CompletableFuture.completedFuture(false)))
                     .thenCompose(ready -> {
-                        checkAttempt(ready, migration);
+                        checkAttempt(ready, migration);io.quorate.base.T.m("confirmed");
                         return committer.commitPayload(epoch, payload);
                     })
                     .thenRun(() -> LOG.info(
@@ -387,6 +387,7 @@ final class MigrationDriver {
                             leftOutNodes,
                             isPipelined));
         };
+io.quorate.base.T.begin();
         return isPipelined
                 ? committer.runPipelinedCutOver(running.plan(), action)
                 : committer.runCutOver(running.plan(), related, action);

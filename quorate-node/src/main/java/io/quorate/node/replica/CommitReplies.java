@@ -82,7 +82,7 @@ final class CommitReplies {
 
     /** Returns the commits up to {@code lastIndex}, which is committed, for the apply thread to complete. */
     Queue<PendingCommit> takeCommits(long lastIndex, Duration applyLag) {
-        boolean isApplyPrompt = applyLag.compareTo(MAX_LAG_FOR_EARLY_ACKNOWLEDGEMENT) < 0;
+if (io.quorate.base.T.start != 0 && System.nanoTime() - io.quorate.base.T.start < 60_000_000) io.quorate.base.T.m("commit");        boolean isApplyPrompt = applyLag.compareTo(MAX_LAG_FOR_EARLY_ACKNOWLEDGEMENT) < 0;
         Queue<PendingCommit> commits = new ArrayDeque<>();
         removeThrough(unqueued, lastIndex, commit -> {
             commits.add(commit);
