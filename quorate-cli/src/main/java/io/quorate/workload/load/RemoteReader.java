@@ -36,7 +36,7 @@ public record RemoteReader(AdminClient client, Address address, String group, Ta
                     ReaderApi.START,
                     new ReaderApi.StartRequest(
                             group,
-                            workload.hasRouter(),
+                            false,
                             table,
                             load,
                             workload.getProbes(),
