@@ -10,6 +10,7 @@ import io.quorate.schema.TableDefinition;
 import io.quorate.sql.api.DdlService;
 import io.quorate.sql.api.RowSet;
 import io.quorate.sql.api.StatementContext;
+import io.quorate.sql.overload.AdmissionControl;
 import io.quorate.sql.session.SqlEngine;
 import io.quorate.store.GroupVersion;
 import io.quorate.store.Store;
@@ -19,6 +20,7 @@ import io.quorate.store.payload.CatalogEntry;
 import io.quorate.store.payload.SessionResult;
 import io.quorate.transaction.TableHold;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -26,6 +28,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +40,7 @@ public final class TestEngine implements DdlService, AutoCloseable {
     private final Store store;
     private final TestLog log;
     private final SqlEngine engine;
+    private final AtomicLong admissionNanos = new AtomicLong();
     private volatile @Nullable IndexedBinaryLog binaryLog;
     private final SuspendingReader reader = new SuspendingReader();
     private final List<ExecutorService> eventLoops =
@@ -47,7 +51,7 @@ public final class TestEngine implements DdlService, AutoCloseable {
     public TestEngine(Path directory) {
         store = Store.open(directory, StoreOptions.forMemory(2L << 30));
         log = new TestLog(store);
-        engine = new SqlEngine(store, reader, log, this, () -> Optional.ofNullable(binaryLog));
+        engine = new SqlEngine(store, reader, log, this, () -> Optional.ofNullable(binaryLog), new AdmissionControl(log, admissionNanos::get, _ -> {}));
         CatalogChange creation = new CatalogChange.CreateDatabase(new DatabaseDefinition("test", Collation.DEFAULT));
         changeCatalog(1, new CatalogEntry(List.of(creation), List.of(), null)).join();
     }
@@ -55,6 +59,10 @@ public final class TestEngine implements DdlService, AutoCloseable {
     /** Gives the engine a binary log in which the offset of a position is its log index. */
     void enableBinaryLog() {
         binaryLog = new IndexedBinaryLog();
+    }
+
+    void advanceAdmissionClock(Duration duration) {
+        admissionNanos.addAndGet(duration.toNanos());
     }
 
     public Store getStore() {

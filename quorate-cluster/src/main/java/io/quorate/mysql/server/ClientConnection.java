@@ -133,16 +133,20 @@ public final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf>
     }
 
     private ChannelFuture sendBytes(byte[] bytes, Consumer<SqlException> refusalAction) {
-        int reservation = PacketAdmission.computeReservation(bytes.length);
+        int reservedBytes = PacketAdmission.computeReservation(bytes.length);
+        if (reservedBytes == 0) {
+            return channel.writeAndFlush(Unpooled.wrappedBuffer(bytes));
+        }
+        UnreadResponses.Reservation reservation;
         try {
-            limits.getResponseMemory().reserveMemory(reservation);
+            reservation = limits.getUnreadResponses()
+                    .reserveMemory(reservedBytes, () -> closeWithWarning("other clients need the memory of its unread response"));
         } catch (SqlException e) {
             refusalAction.accept(e);
             closeWithWarning(e.getMessage());
             return channel.newFailedFuture(e);
         }
         ChannelFuture written = channel.writeAndFlush(Unpooled.wrappedBuffer(bytes));
-        if (reservation > 0) {
             Future<?> timeout = channel.eventLoop()
                     .schedule(
                             () -> closeWithWarning("no read within timeout=" + WRITE_TIMEOUT_SECONDS + " s"),
@@ -150,9 +154,8 @@ public final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf>
                             TimeUnit.SECONDS);
             written.addListener(_ -> {
                 timeout.cancel(false);
-                limits.getResponseMemory().releaseMemory(reservation);
+                reservation.release();
             });
-        }
         return written;
     }
 

@@ -18,6 +18,7 @@ public final class ListenerLimits {
 
     private final MemoryPool requestMemory;
     private final MemoryPool responseMemory;
+    private final UnreadResponses unreadResponses;
     private final MemoryPool deferredInputMemory;
 
     public ListenerLimits(int maxConnections, int poolBytes) {
@@ -26,6 +27,7 @@ public final class ListenerLimits {
         idleAttachments = new Semaphore(maxConnections);
         requestMemory = new MemoryPool("requests, prepared statements and cursors", poolBytes);
         responseMemory = new MemoryPool("unread responses", poolBytes);
+        unreadResponses = new UnreadResponses(responseMemory, System::nanoTime);
         deferredInputMemory =
                 new MemoryPool("requests that wait for memory", Math.clamp(2L * poolBytes, 1, Integer.MAX_VALUE));
     }
@@ -48,6 +50,10 @@ public final class ListenerLimits {
 
     public MemoryPool getResponseMemory() {
         return responseMemory;
+    }
+
+    UnreadResponses getUnreadResponses() {
+        return unreadResponses;
     }
 
     /** Returns the pool of the direct buffers that hold the first bytes of waiting packets. */

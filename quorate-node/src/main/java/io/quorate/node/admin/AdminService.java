@@ -50,6 +50,7 @@ public final class AdminService {
     public static void registerRoutes(HttpRoutes routes, PrometheusRegistry registry, Dependencies node) {
         StatusReader statusReader = new StatusReader(node);
         NodeMetrics.registerGauges(registry, statusReader::readStatus);
+        OverloadReporter.registerMetrics(registry, node.engine().getAdmissionControl());
         NodeMetrics.registerCompactionGauges(registry, node.config(), node.store());
         routes.addPublicPage("/primary", _ -> answerCheck(statusReader.readStatus(), NodeStatus::isWritable));
         routes.addPublicPage(

@@ -12,6 +12,7 @@ import io.quorate.store.GroupVersion;
 import java.io.File;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /** Assembles the status of this node. Thread-safe. */
 final class StatusReader {
@@ -55,7 +56,7 @@ final class StatusReader {
                 replication.membership().listPendingIds().stream()
                         .map(NodeId::name)
                         .toList(),
-                node.alerts().get(),
+                Stream.concat(node.alerts().get().stream(), OverloadReporter.listAlerts(node.engine().getAdmissionControl()).stream()).toList(),
                 measureResources(replication),
                 node.traffic().sampleTraffic(),
                 node.identity().findNamedGeneration());

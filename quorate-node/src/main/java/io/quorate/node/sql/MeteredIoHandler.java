@@ -53,6 +53,9 @@ final class MeteredIoHandler implements IoHandler {
     private long sampleStartNanos;
     private long idleNanos;
 
+    /** The start of the last iteration, plus the time that it was idle. */
+    private long busyStartNanos;
+
     MeteredIoHandler(
             IoHandler handler, ActiveLoopCount activeLoops, Function<IoHandler, EventLoopBlockReader> readerFactory) {
         this.readerFactory = readerFactory;
@@ -66,6 +69,7 @@ final class MeteredIoHandler implements IoHandler {
         blockReader = readerFactory.apply(handler);
         EventLoopReaders.bindToCurrentThread(blockReader::findUsableReader);
         sampleStartNanos = System.nanoTime();
+        busyStartNanos = sampleStartNanos;
     }
 
     @Override
@@ -74,14 +78,17 @@ final class MeteredIoHandler implements IoHandler {
             blockReader.submitReads();
         }
         long startNanos = System.nanoTime();
+        EventLoopDelay.recordIteration(startNanos - busyStartNanos);
         long sampleNanos = startNanos - sampleStartNanos;
         if (sampleNanos >= ActiveLoopCount.SAMPLE_NANOS) {
             activeLoops.recordSample(sampleNanos - idleNanos, sampleNanos, startNanos);
             sampleStartNanos = startNanos;
             idleNanos = 0;
         }
+        long previousIdleNanos = idleNanos;
         int eventCount = handler.run(new MeteredContext(context));
         idleNanos += System.nanoTime() - startNanos;
+        busyStartNanos = startNanos + idleNanos - previousIdleNanos;
         return eventCount;
     }
 

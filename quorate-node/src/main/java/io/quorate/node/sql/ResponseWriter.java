@@ -185,6 +185,7 @@ final class ResponseWriter {
     private final class Sink implements ResultSink {
         private final @Nullable ServerStatement statement;
         private final WriteTrace trace = statistics.startTrace();
+        private final long socketDelayNanos = EventLoopDelay.getDelayNanos();
         private ResultSetEncoder encoder = ResultShape.EMPTY.encoder();
         private CompletableFuture<@Nullable Void> writability = Futures.COMPLETED;
         private boolean inline;
@@ -196,6 +197,11 @@ final class ResponseWriter {
         @Override
         public WriteTrace getTrace() {
             return trace;
+        }
+
+        @Override
+        public long measureDelayNanos() {
+            return socketDelayNanos + System.nanoTime() - commandStartNanos;
         }
 
         @Override

@@ -133,6 +133,11 @@ public final class ExecutionControl {
         return worker != null;
     }
 
+    /** Returns whether the statement has moved to a worker for another reason than its disk reads. */
+    public boolean hasUsedSlot() {
+        return worker != null && !defersSlot;
+    }
+
     public void requireWorker() {
         if (worker == null) {
             throw Suspension.moveToWorker();

@@ -70,6 +70,16 @@ public final class StatementMemory {
         attemptBytes += bytes;
     }
 
+    /** Returns {@code bytes} of {@link #addAttemptBytes} to the pool. Unlike {@link #releaseWorkingBytes}, it keeps the working memory. */
+    public void releaseAttemptBytes(long bytes) {
+        attemptBytes -= bytes;
+        if (claim != null) {
+            int remainingCount = chunkCount - (int) Math.ceilDiv(bytes, MemoryAccount.CHUNK_BYTES);
+            chunkCount = Math.min(chunkCount, Math.max(remainingCount, countChunks(getUsedBytes())));
+            admission.shrinkClaim(claim, chunkCount);
+        }
+    }
+
     /** Adds memory for key ranges, which is held until {@link #releaseKeyBytes} or {@link #endAttempt}. */
     public void addKeyBytes(long bytes) {
         addAttemptBytes(bytes);
@@ -172,9 +182,9 @@ public final class StatementMemory {
         return true;
     }
 
-    /** Returns whether this statement has much memory while others wait for some. */
+    /** Returns whether this statement has memory of the pool while others wait for some. */
     public boolean isDelayingOthers() {
-        return chunkCount >= HIGH_USAGE_CHUNKS && admission.hasWaiters();
+        return chunkCount > 0 && admission.hasWaiters();
     }
 
     /** Returns the reserved memory that is not in use to the pool. */

@@ -20,6 +20,11 @@ public interface ResultSink {
         return WriteTrace.DISABLED;
     }
 
+    /** Returns the time since the statement arrived at the node. Called on the event loop, before the terminal call. */
+    default long measureDelayNanos() {
+        return 0;
+    }
+
     void beginResultSet(List<ResultColumn> columns);
 
     /** Consumes one row, or throws {@code SqlException} to abort the statement. The sink may retain the array. */

@@ -13,6 +13,7 @@ import io.quorate.sql.api.DdlService;
 import io.quorate.sql.api.Session;
 import io.quorate.sql.ddl.DdlExecutor;
 import io.quorate.sql.metadata.MetadataService;
+import io.quorate.sql.overload.AdmissionControl;
 import io.quorate.store.Store;
 import io.quorate.transaction.AbortedWriter;
 import io.quorate.transaction.RowNumbering;
@@ -42,6 +43,7 @@ public final class EngineServices {
     final StatementCache statements = new StatementCache(SqlLimits.MAX_PREPARED_STATEMENT_BYTES);
     final StatementResolver resolver = new StatementResolver(statements);
     final NamedLocks namedLocks;
+    final AdmissionControl admissionControl;
     final Semaphore memoryPool = MemoryAccount.createPool(Runtime.getRuntime().maxMemory() / MEMORY_POOL_DIVISOR);
     private final int memoryPoolSize = memoryPool.availablePermits();
     final MemoryAdmission admission = new MemoryAdmission(memoryPool);
@@ -61,7 +63,9 @@ public final class EngineServices {
             StoreReader storeReader,
             CommitService commitService,
             DdlService ddlService,
-            BinaryLog binaryLog) {
+            BinaryLog binaryLog,
+            AdmissionControl admissionControl) {
+        this.admissionControl = admissionControl;
         this.binaryLog = binaryLog;
         this.storeReader = storeReader;
         this.store = store;
@@ -104,6 +108,7 @@ public final class EngineServices {
 
     public Session openSession(SessionOptions options) {
         transactions.observeEpoch();
+        admissionControl.observeEpoch();
         SqlSession session = new SqlSession(this, options);
         sessions.put(options.connectionId(), session);
         return session;

@@ -32,6 +32,10 @@ final class ResultBuffer {
     private List<ResultColumn> columns = List.of();
     private Supplier<CompletableFuture<?>> barrier = () -> Futures.COMPLETED;
     private long bufferedBytes;
+
+    /** The part of {@link #bufferedBytes} that counts as memory of the statement. */
+    private long chargedBytes;
+
     private long rowCount;
     private boolean streaming;
 
@@ -52,6 +56,7 @@ final class ResultBuffer {
     void discardRows() {
         rows.clear();
         bufferedBytes = 0;
+        chargedBytes = 0;
         rowCount = 0;
     }
 
@@ -60,7 +65,12 @@ final class ResultBuffer {
         barrier = newBarrier;
     }
 
+    /** An event loop holds the rows of one statement at a time, so they need no memory that others could exhaust. */
     void addRow(@Nullable Object[] row) {
+        addRow(row, control.isOnWorker());
+    }
+
+    private void addRow(@Nullable Object[] row, boolean isCharged) {
         rowCount++;
         long rowBytes = MemoryAccount.estimateRowBytes(row);
         if (streaming) {
@@ -71,8 +81,10 @@ final class ResultBuffer {
         }
         bufferedBytes += rowBytes;
         if (bufferedBytes <= MAX_BUFFERED_BYTES) {
-            // While the result is streamed, these bytes stand for the part that is being sent.
-            memory.addAttemptBytes(rowBytes);
+            if (isCharged) {
+                memory.addAttemptBytes(rowBytes);
+                chargedBytes += rowBytes;
+            }
             rows.add(row);
             return;
         }
@@ -81,6 +93,8 @@ final class ResultBuffer {
         rows.add(row);
         control.awaitResult(barrier.get());
         flushRows();
+        // From here on, the listener accounts for the part that is being sent.
+        memory.releaseAttemptBytes(chargedBytes);
         awaitWritability();
     }
 
@@ -102,7 +116,7 @@ final class ResultBuffer {
 
     Outcome writeRowSet(RowSet rowSet) {
         beginResultSet(rowSet.columns());
-        rowSet.rows().forEach(this::addRow);
+        rowSet.rows().forEach(row -> addRow(row, false));
         return Outcome.RESULT_SET;
     }
 

@@ -7,6 +7,7 @@ import io.quorate.schema.TableDefinition;
 import io.quorate.sql.api.BinaryLog;
 import io.quorate.sql.api.DdlService;
 import io.quorate.sql.api.Session;
+import io.quorate.sql.overload.AdmissionControl;
 import io.quorate.store.Store;
 import io.quorate.transaction.DirectStoreReader;
 import io.quorate.transaction.FairMutex;
@@ -40,8 +41,22 @@ public final class SqlEngine implements AutoCloseable {
             CommitService commitService,
             DdlService ddlService,
             BinaryLog binaryLog) {
-        services = new EngineServices(store, storeReader, commitService, ddlService, binaryLog);
+        this(store, storeReader, commitService, ddlService, binaryLog, new AdmissionControl(commitService));
+    }
+
+    public SqlEngine(
+            Store store,
+            StoreReader storeReader,
+            CommitService commitService,
+            DdlService ddlService,
+            BinaryLog binaryLog,
+            AdmissionControl admissionControl) {
+        services = new EngineServices(store, storeReader, commitService, ddlService, binaryLog, admissionControl);
         this.ddlService = ddlService;
+    }
+
+    public AdmissionControl getAdmissionControl() {
+        return services.admissionControl;
     }
 
     /** See {@link DdlService#hasMigration}. */

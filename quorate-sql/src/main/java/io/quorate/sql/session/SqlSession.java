@@ -78,27 +78,35 @@ final class SqlSession implements Session {
     @Override
     public void execute(byte[] text, int offset, int length, ResultSink sink) {
         startStatement(
-                started -> services.resolver.resolveText(text, offset, length, getLexicalMode(), started), null, sink);
+                started -> services.resolver.resolveText(text, offset, length, getLexicalMode(), started), length, null, sink);
     }
 
     @Override
     public void execute(PreparedStatement statement, @Nullable Object[] parameters, ResultSink sink) {
-        startStatement(started -> ((SessionStatement) statement).createInvocation(parameters, started), null, sink);
+        startStatement(started -> ((SessionStatement) statement).createInvocation(parameters, started), measureBytes(parameters), null, sink);
+    }
+
+    private static long measureBytes(@Nullable Object[] parameters) {
+        long byteCount = 0;
+        for (Object parameter : parameters) {
+            byteCount += Integer.BYTES + MemoryAccount.getStringLength(parameter);
+        }
+        return byteCount;
     }
 
     private void startStatement(
-            Function<StatementRunner, Invocation> resolver, @Nullable SessionStatement preparation, ResultSink sink) {
+            Function<StatementRunner, Invocation> resolver, long statementBytes, @Nullable SessionStatement preparation, ResultSink sink) {
         if (runner != null || closed) {
             throw new IllegalStateException(
                     "session " + options.connectionId() + " is closed or is running a statement");
         }
-        StatementRunner started = new StatementRunner(this, resolver, preparation, commitTag, sink);
+        StatementRunner started = new StatementRunner(this, resolver, statementBytes, preparation, commitTag, sink);
         commitTag = null;
         committedImplicitly &= routerSessionId != 0;
         lastActivityMillis = System.currentTimeMillis();
         ddlStarted = false;
         runner = started;
-        started.runAttempts();
+        started.start();
     }
 
     /** Returns whether statements of other sessions can be waiting for this session. */
@@ -144,7 +152,7 @@ final class SqlSession implements Session {
                 text, getDatabase(), getLexicalMode(), state.getSettings().getConnectionCollation());
         SessionStatement statement = new SessionStatement(services.resolver, source, 0);
         PreparationSink sink = new PreparationSink(statement, new CompletableFuture<>());
-        startStatement(started -> statement.createInvocation(null, started), statement, sink);
+        startStatement(started -> statement.createInvocation(null, started), text.length, statement, sink);
         return sink.result();
     }
 

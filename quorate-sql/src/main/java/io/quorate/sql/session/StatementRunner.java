@@ -40,6 +40,7 @@ final class StatementRunner {
     final ExecutionControl control;
     final StatementMemory memory;
     private final SqlSession session;
+    private final StatementLoad load;
     private final Function<StatementRunner, Invocation> resolver;
 
     /** The statement that is only planned, or null if the statement is run. */
@@ -60,6 +61,7 @@ final class StatementRunner {
     StatementRunner(
             SqlSession session,
             Function<StatementRunner, Invocation> resolver,
+            long statementBytes,
             @Nullable SessionStatement preparation,
             @Nullable CommitTag commitTag,
             ResultSink sink) {
@@ -68,7 +70,8 @@ final class StatementRunner {
         this.commitTag = commitTag;
         this.sink = sink;
         this.preparation = preparation;
-        control = new ExecutionControl(sink::reportActivity, sink.getTrace());
+        load = new StatementLoad(session, statementBytes);
+        control = new ExecutionControl(this::reportActivity, sink.getTrace());
         memory = new StatementMemory(
                 session.services.admission, control, session::holdsLocks, sink::reportHighMemoryUsage);
         results = new ResultBuffer(sink, control, memory, session.options.closeConnection());
@@ -79,10 +82,19 @@ final class StatementRunner {
 
     void kill() {
         control.kill();
+        load.releaseBulkPermit();
     }
 
     void cancel() {
         control.cancel();
+        load.releaseBulkPermit();
+    }
+
+    private void reportActivity(boolean isComputing) {
+        if (!isComputing) {
+            load.recordWait();
+        }
+        sink.reportActivity(isComputing);
     }
 
     /** May be called from any thread, as it reads only final fields of the attempt. */
@@ -91,7 +103,19 @@ final class StatementRunner {
         return current == null ? "" : current.invocation.statement().getText().toString();
     }
 
-    void runAttempts() {
+    void start() {
+        CompletableFuture<?> condition = load.findStartCondition();
+        if (condition == null) {
+            runAttempts();
+            return;
+        }
+        wasSuspended = true;
+        control.getTrace().enterPhase(WritePhase.QUEUE);
+        // A new task bounds the depth of the stack when the end of each statement starts the next.
+        runOnEventLoop(condition, () -> session.options.eventLoop().execute(this::resumeAttempts));
+    }
+
+    private void runAttempts() {
         while (true) {
             try {
                 Outcome outcome = runAttempt();
@@ -123,7 +147,11 @@ final class StatementRunner {
                         // Another session may lock the table during this wait, and insert rows with explicit ids.
                         reads.getRetainedIds().cancelUnusedReservations();
                     }
-                    control.getTrace().enterPhase(classifyWait());
+                    WritePhase phase = classifyWait();
+                    if (phase == WritePhase.LOCK) {
+                        load.recordWait();
+                    }
+                    control.getTrace().enterPhase(phase);
                     runOnEventLoop(condition, control.isOnWorker() ? this::moveToWorker : this::resumeAttempts);
                     return;
                 }
@@ -190,6 +218,9 @@ final class StatementRunner {
                 // Unlike after a deadlock, the statement must not run again.
                 endAttempt(loss, true);
                 return Outcome.ofError(loss);
+            }
+            if (preparation == null) {
+                load.admitStatement(execution);
             }
             if (isSet) {
                 // SET holds all its values until it has evaluated the last.
@@ -273,7 +304,7 @@ final class StatementRunner {
     private void moveToWorker() {
         // The end of a transaction and the release of a named lock are never refused, as others may wait for them.
         boolean mayRefuse = control.needsAdmission()
-                && !(execution != null && execution.effects.releasesNamedLock())
+                && !(execution != null && (execution.effects.releasesNamedLock() || StatementLoad.isInspection(execution)))
                 && !(session.transactions.holdsRowLocks() && findRole().endsTransaction());
         SqlException overload = mayRefuse ? session.services.workerSlots.findOverloadError() : null;
         if (overload != null) {
@@ -330,6 +361,7 @@ final class StatementRunner {
             session.transactions.setStatementReads(null);
         }
         memory.releaseAll();
+        load.finishStatement(control.hasUsedSlot(), sink);
         session.finishStatement();
         if (error != null) {
             sink.failStatement(error);
