@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
 final class RateController {
     static final double UNLIMITED = Double.POSITIVE_INFINITY;
 
-    private static final double MIN_CAPACITY_FRACTION = 0.85;
+    private static final double MIN_CAPACITY_FRACTION = 0.7;
     private static final double DECREASE_FACTOR = 0.9;
 
     /** The limit rises by this fraction for each consecutive sample without a backlog, up to the maximum. */
