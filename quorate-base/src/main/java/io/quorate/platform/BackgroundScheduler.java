@@ -35,6 +35,7 @@ public final class BackgroundScheduler {
     private final boolean hasOperatorPriority = SchedulingClass.readNiceValue() != 0;
     private final ThreadClassifier classifier = new ThreadClassifier(
             new ProcessThreads.Current(), Runtime.getRuntime().availableProcessors(), probePermission());
+    private final ThreadPlacement placement = new ThreadPlacement();
     private long adjustmentNanos = System.nanoTime();
     private SpareTime lastSpareTime = new SpareTime(0, 0);
     private int spareIntervalCount;
@@ -119,6 +120,9 @@ public final class BackgroundScheduler {
             long previousNanos = adjustmentNanos;
             adjustmentNanos = System.nanoTime();
             classifier.classifyThreads(adjustmentNanos - previousNanos, hasSpareTime);
+            if (!ThreadPlacement.SETTING.isEmpty()) {
+                placement.placeThreads(adjustmentNanos - previousNanos);
+            }
         } catch (IOException e) {
             LOG.debug("cannot adjust the scheduling classes", e);
         }
