@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * This node's build of one running migration. A build that was deleted to free disk space is suspended: it has no
- * shadow table. Only the apply thread changes it.
+ * shadow table. Only the apply thread changes it, unless a method says otherwise.
  */
 final class LocalBuild {
     private static final ShadowProgress SUSPENDED_PROGRESS = new ShadowProgress(
@@ -28,9 +28,6 @@ final class LocalBuild {
             0,
             null);
 
-    /** A shorter wait at a cut-over costs less than staging writes, during which the node cannot become primary. */
-    private static final Duration MAX_APPLY_BLOCK = Duration.ofSeconds(1);
-
     private static final Duration ESTIMATE_LIFETIME = Duration.ofSeconds(5);
 
     private record CachedEstimate(BuildEstimate estimate, Deadline expiry) {}
@@ -40,10 +37,12 @@ final class LocalBuild {
     private final ConversionVersion conversionVersion;
     private final Function<ShadowPlan, ShadowBuilder> builderFactory;
 
+    private final Object controlsLock = new Object();
     private final long startNanos = System.nanoTime();
     private volatile RemainingTimeEstimator estimator = new RemainingTimeEstimator();
     private volatile @Nullable ShadowProgress leader;
     private volatile Controls controls;
+    private volatile boolean isDeferred;
 
     /** Whether the build has run at its own speed since the migration started, and its time is yet to be taken. */
     private volatile boolean isTimed;
@@ -120,9 +119,25 @@ final class LocalBuild {
         if (controls.paused() || controls.maxRowsPerSecond() != 0) {
             isTimed = false;
         }
-        findBuilder()
-                .ifPresent(current ->
-                        current.setControls(controls.paused(), controls.maxRowsPerSecond(), cutOverIndex != 0));
+        forwardControls();
+    }
+
+    /** While {@code deferred}, the build starts no task unless its cut-over is committed. Thread-safe. */
+    void setDeferred(boolean deferred) {
+        if (deferred != isDeferred) {
+            isDeferred = deferred;
+            isTimed = false;
+            estimator = new RemainingTimeEstimator();
+            forwardControls();
+        }
+    }
+
+    private void forwardControls() {
+        synchronized (controlsLock) {
+            findBuilder()
+                    .ifPresent(current -> current.setControls(
+                            controls.paused() || isDeferred, controls.maxRowsPerSecond(), cutOverIndex != 0));
+        }
     }
 
     /** Lets the build exceed its row limit until it has reached {@code progress} of another node. Thread-safe. */
@@ -157,7 +172,8 @@ final class LocalBuild {
         return !awaitsSnapshot
                 && !report.isFailed()
                 && (findBuilder().filter(current -> !current.isDiskSpaceLow()).isEmpty()
-                        || System.nanoTime() - cutOverNanos >= MAX_APPLY_BLOCK.toNanos());
+                        || ApplyBlockLimit.isExceeded(
+                                Duration.ofNanos(System.nanoTime() - cutOverNanos), report.remainingTime()));
     }
 
     /** Returns the index of the committed cut-over that waits for this build, or 0. Thread-safe. */
@@ -186,6 +202,9 @@ final class LocalBuild {
     /** Thread-safe. */
     synchronized BuildReport createReport() {
         ShadowProgress progress = findBuilder().map(ShadowBuilder::getProgress).orElse(SUSPENDED_PROGRESS);
+        if (isDeferred && !controls.paused()) {
+            progress = progress.withWaitReason("the replicas build first");
+        }
         return new BuildReport(stage.buildId(), progress, estimateRemainingTime(progress));
     }
 

@@ -6,12 +6,14 @@ import io.quorate.cluster.admin.NodeStatus;
 import io.quorate.cluster.http.HttpRoutes;
 import io.quorate.commit.CommitService;
 import io.quorate.importer.ImportHost;
+import io.quorate.migration.BuildReport;
 import io.quorate.migration.DiskSpace;
 import io.quorate.migration.LocalBuilds;
 import io.quorate.migration.Migration;
 import io.quorate.migration.Migrations;
 import io.quorate.migration.Stage;
 import io.quorate.migration.StoredMigrations;
+import io.quorate.migration.cutover.BuildOrder;
 import io.quorate.migration.pacing.Pacer;
 import io.quorate.migration.worker.BuildWorker;
 import io.quorate.node.peer.PeerMessenger;
@@ -19,6 +21,7 @@ import io.quorate.node.replica.Replica;
 import io.quorate.sql.api.DdlService;
 import io.quorate.sql.session.SqlEngine;
 import io.quorate.store.ApplyExecutor;
+import io.quorate.store.GroupVersion;
 import io.quorate.store.Store;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -80,6 +83,7 @@ public final class MigrationService implements AutoCloseable {
     private final DryRunner dryRunner;
     private final DdlService ddlService;
     private final MigrationAlerts alerts;
+    private double publishedFraction;
 
     /** Loads the migrations of the store and resumes their builds. Apply must not have started. */
     public MigrationService(GroupAccess group, LocalResources local, Supplier<SqlEngine> engine) {
@@ -99,6 +103,7 @@ public final class MigrationService implements AutoCloseable {
         EntryCommitter committer = new EntryCommitter(group.commitService(), engine);
         MigrationPlanner planner = new MigrationPlanner(local.store(), migrations, reports, builds);
         MigrationSubmitter submitter = new MigrationSubmitter(migrations, planner, committer);
+        BuildOrder buildOrder = BuildOrder.parseName(System.getProperty(BuildOrder.PROPERTY, "all_nodes"));
         drivers = new MigrationDrivers(new MigrationDriver.Services(
                 group.replica(),
                 storedMigrations,
@@ -108,7 +113,8 @@ public final class MigrationService implements AutoCloseable {
                 builds,
                 engine,
                 scheduler::requestStep,
-                group.isRewriteDelayed()));
+                group.isRewriteDelayed(),
+                () -> local.store().getGroupVersion().isAtLeast(GroupVersion.V4) ? buildOrder : BuildOrder.ALL_NODES));
         RolloutFences fences = new RolloutFences(storedMigrations, committer, group.replica());
         MigrationDescriber describer =
                 new MigrationDescriber(group.name(), migrations, reports, drivers, planner, fences);
@@ -185,6 +191,7 @@ public final class MigrationService implements AutoCloseable {
         long epoch = group.commitService().getUnrestrictedEpoch();
         Migrations migrations = storedMigrations.getMigrations();
         drivers.advanceMigrations(epoch, migrations);
+        builds.setDeferredBuilds(drivers.listDeferredBuildIds(migrations));
         if (migrations.listUnfinished().stream()
                 .anyMatch(migration -> migration.controls().maxRowsPerSecond() > 0)) {
             reports.followLeaders();
@@ -193,13 +200,26 @@ public final class MigrationService implements AutoCloseable {
             handleChange(changed);
         }
         waiters.failEndedEpochs(group.commitService()::getWritableEpoch);
-        phaseLog.logEndedPhases(builds.listReports());
+        List<BuildReport> buildReports = builds.listReports();
+        phaseLog.logEndedPhases(buildReports);
+        publishRemainingFraction(buildReports);
         diskScheduler.requestStep();
         leftOutRecovery.recordSnapshotState(group.replica().isSnapshotPending(), System.nanoTime());
         builds.findBlockedCutOver().ifPresent(this::requestSnapshotIfFaster);
         return migrations.listUnfinished().isEmpty() && !local.store().hasStagedWrites() && !dryRunner.isScanning()
                 ? ReportExchange.IDLE_INTERVAL
                 : ReportExchange.ACTIVE_INTERVAL;
+    }
+
+    private void publishRemainingFraction(List<BuildReport> buildReports) {
+        double fraction = buildReports.stream()
+                .mapToDouble(BuildReport::getRemainingFraction)
+                .max()
+                .orElse(0);
+        if (fraction != publishedFraction && local.store().getGroupVersion().isAtLeast(GroupVersion.V4)) {
+            publishedFraction = fraction;
+            group.replica().setRemainingBuildFraction(fraction);
+        }
     }
 
     private void requestSnapshotIfFaster(LocalBuilds.BlockedCutOver blocked) {

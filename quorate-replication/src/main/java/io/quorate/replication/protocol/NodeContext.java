@@ -38,6 +38,11 @@ final class NodeContext {
     long appliedIndex;
     long appliedPartCount;
     Readiness hostReadiness = Readiness.READY;
+    int hostBuildSteps;
+
+    /** Follows {@link #hostBuildSteps} except while the node probes, so that all probers compare the same values. */
+    int reportedBuildSteps;
+
     boolean longPauseExpected;
     Set<NodeId> fullPeers = Set.of();
 
@@ -113,7 +118,8 @@ final class NodeContext {
                 state.base().position(),
                 log.getOutline().getLastPosition(),
                 log.getCommitIndex(),
-                hasLostTables ? state.flushedIndex() : appliedIndex);
+                hasLostTables ? state.flushedIndex() : appliedIndex,
+                reportedBuildSteps);
     }
 
     /**
@@ -134,6 +140,11 @@ final class NodeContext {
 
     boolean isLogStalled() {
         return log.getSyncs().getOldestRequestAgeMillis(nowMillis) > settings.stallTimeoutMillis();
+    }
+
+    /** Returns whether the changes up to {@code sequence} await an fsync that has not stalled. */
+    boolean isSyncInProgress(long sequence) {
+        return !log.getSyncs().isSynced(sequence) && !isLogStalled();
     }
 
     Readiness getReadiness() {
