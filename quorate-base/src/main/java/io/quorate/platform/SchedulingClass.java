@@ -14,6 +14,10 @@ enum SchedulingClass {
     /** From Linux 6.12 on, a waking thread preempts those with a longer time slice. */
     NORMAL(0, 0, 500_000),
 
+    URGENT(0, -10, 100_000),
+
+    SHORT(0, 0, 100_000),
+
     /** A full share of the processor, in long bursts that other threads may interrupt. */
     BULK(0, 0, 10_000_000),
 

@@ -96,6 +96,15 @@ final class ThreadClassifier {
     }
 
     private SchedulingClass selectClass(String threadName, boolean canLowerPriority) {
+        boolean isCommitThread = threadName.startsWith("replication") || threadName.equals("log-writer");
+        boolean isCollector = threadName.startsWith("GC Thread") || threadName.equals("VM Thread");
+        if ((isCommitThread || isCollector) && ThreadPlacement.flags.contains("urgent")) {
+            return SchedulingClass.URGENT;
+        } else if ((isCommitThread || isCollector) && ThreadPlacement.flags.contains("short")) {
+            return SchedulingClass.SHORT;
+        } else if (threadName.matches("C. CompilerThre") && ThreadPlacement.flags.contains("idlejit")) {
+            return SchedulingClass.IDLE;
+        }
         return switch (threadName) {
             case WORKER_NAME -> applyFloor(workerFloor, SchedulingClass.BATCH);
             case KEY_SCANNER_NAME, "warm-up" -> SchedulingClass.BATCH;

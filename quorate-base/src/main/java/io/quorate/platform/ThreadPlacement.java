@@ -35,11 +35,14 @@ final class ThreadPlacement {
         private @Nullable BitSet processors;
     }
 
+    static volatile List<String> flags = List.of();
+
     private final ProcessThreads threads = new ProcessThreads.Current();
     private final Map<Long, ThreadState> statesById = new TreeMap<>();
 
     void placeThreads(long intervalNanos) throws IOException {
-        String mode = SETTING.startsWith("/") ? Files.readString(Path.of(SETTING)).strip() : SETTING;
+        flags = List.of((SETTING.startsWith("/") ? Files.readString(Path.of(SETTING)).strip() : SETTING).split("\\+"));
+        String mode = flags.getFirst();
         long processId = ProcessHandle.current().pid();
         BitSet allowed = ProcessorAffinity.readProcessors(processId);
         Set<Long> threadIds = Set.copyOf(threads.listThreadIds());
@@ -97,6 +100,12 @@ final class ThreadPlacement {
                     || state.name.equals("apply-writer")
                     || state.name.equals("log-writer");
             BitSet processors = assigned.getOrDefault(id, isConfinable ? shared : allowed);
+            if (flags.contains("gc") && state.name.startsWith("GC Thread#")) {
+                processors = new BitSet();
+                for (int index = Integer.parseInt(state.name.substring(10)) % 4; index < order.size(); index += 4) {
+                    processors.set(order.get(index));
+                }
+            }
             if (id != processId && !processors.equals(state.processors)) {
                 state.processors = processors;
                 var _ = ProcessorAffinity.setProcessors(id, processors);
