@@ -42,6 +42,12 @@ groups:
         annotations:
           summary: Node {{ $labels.node }} is far slower than its peers in {{ $labels.resource }}.
           command: quorate status {{ $labels.group }} --problems
+      - alert: QuorateNodeOverloaded
+        expr: sum by (instance) (rate(quorate_sql_overload_refusals_total[2m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: The node at {{ $labels.instance }} refuses {{ $value | humanize }} statements a second.
+          command: quorate status --problems
       - alert: QuorateFrequentPromotions
         expr: max by (group) (delta(quorate_epoch[15m])) > 5
         labels: {severity: warning}
@@ -72,6 +78,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Node {{ $labels.node }} has {{ $value | humanizePercentage }} free disk space.
+      - alert: QuorateArchiveFailing
+        expr: quorate_archive_errors > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: The primary {{ $labels.instance }} cannot archive the log or renew the base backup.
+          command: quorate archive status
       - alert: QuorateCertificateExpiring
         expr: quorate_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

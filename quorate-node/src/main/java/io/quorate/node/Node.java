@@ -25,6 +25,8 @@ import io.quorate.node.account.AccountRegistry;
 import io.quorate.node.admin.AdminService;
 import io.quorate.node.admin.ImportEndpoints;
 import io.quorate.node.admin.RecoveryEndpoints;
+import io.quorate.node.archive.ArchiveHost;
+import io.quorate.node.archive.ArchiveService;
 import io.quorate.node.binlog.BinlogService;
 import io.quorate.node.binlog.BinlogSource;
 import io.quorate.node.check.CheckContext;
@@ -37,7 +39,6 @@ import io.quorate.node.disk.TableDiskProbe;
 import io.quorate.node.disk.WriteSizeEstimator;
 import io.quorate.node.eligibility.ConditionTracker;
 import io.quorate.node.event.EventReplicator;
-import io.quorate.node.health.HealthMetrics;
 import io.quorate.node.health.HealthMonitor;
 import io.quorate.node.identity.IdentityMonitor;
 import io.quorate.node.memory.MemoryGovernor;
@@ -126,6 +127,7 @@ public final class Node implements AutoCloseable {
     private final @Nullable MemoryGovernor memoryGovernor;
     private final BinlogService binaryLog;
     private final HealthMonitor health;
+    private final ArchiveService archive;
     private volatile @Nullable WarmUpTask warmUp;
     private volatile Deadline cacheWarmUp = Deadline.after(Duration.ZERO);
 
@@ -205,6 +207,18 @@ public final class Node implements AutoCloseable {
                         driver::createCommittedReader,
                         storage.getLogFiles()::getGroupId),
                 Duration.ofHours(options.cluster().binlogRetentionHours()));
+        archive = new ArchiveService(new ArchiveHost(
+                config,
+                options.credentials(),
+                store,
+                driver.getCommitService(),
+                driver.getReplica(),
+                conditions,
+                network,
+                driver::createCommittedReader,
+                storage.getLogFiles()::getGroupId,
+                ioScheduler,
+                () -> diskSpace.getAvailableBytes() < 0));
     }
 
     /** Returns once the node listens on all of its addresses. */
@@ -283,7 +297,6 @@ public final class Node implements AutoCloseable {
         startReplication(engine);
         resources.register(eventReplicator.start());
         resources.register(disk).start();
-        HealthMetrics.registerGauges(registry, options.config(), health);
         resources.register(health).start(network.getEventLoop(), options.memoryProfile(), engine);
         resources
                 .register(new DiskScheduling(ioScheduler, store, migrations::hasUnfinishedMigration))
@@ -294,13 +307,14 @@ public final class Node implements AutoCloseable {
         migrations.start();
         resources.register(imports);
         resources.register(binaryLog).start();
+        resources.register(archive).start(routes, registry);
         startSqlListener(engine, accounts, identity, routes);
         startAdminServer(
                 routes, checks, createAdminDependencies(checks, migrations, disk, imports, identity, eventReplicator));
         if (options.memoryProfile() == MemoryProfile.STANDARD) {
             warmUp = resources.register(new WarmUpTask(
                     options.getDataDirectory().getWarmUpDirectory(),
-                    migrations.hasUnfinishedMigration(),
+                    migrations::hasUnfinishedMigration,
                     traffic::isBusy));
             boolean isRestart = storage.getLogFiles().getRecoveredState().lastIndex() > 0;
             cacheWarmUp = Deadline.after(isRestart ? CACHE_WARM_UP_TIME : Duration.ZERO);
@@ -376,7 +390,7 @@ public final class Node implements AutoCloseable {
                 accounts,
                 pacer,
                 traffic,
-                drainMarker,
+                () -> drainMarker.isDrained() || health.divertsReads(),
                 identity::getRelayIdentity,
                 binaryLog);
         SqlListener listener = resources.register(
@@ -416,6 +430,7 @@ public final class Node implements AutoCloseable {
                 tls,
                 traffic,
                 drainMarker,
+                health,
                 identity,
                 eventReplicator::listEvents,
                 () -> Stream.of(
@@ -425,7 +440,8 @@ public final class Node implements AutoCloseable {
                                 disk.listAlerts(),
                                 health.listAlerts(),
                                 migrations.listAlerts(),
-                                imports.listAlerts())
+                                imports.listAlerts(),
+                                archive.listAlerts())
                         .flatMap(List::stream)
                         .toList(),
                 diskSpace,
@@ -476,6 +492,7 @@ public final class Node implements AutoCloseable {
     public void close() {
         long epoch = driver.getCommitService().getWritableEpoch();
         if (epoch != CommitService.NO_EPOCH) {
+            archive.flushBeforeShutdown();
             String outcome = createdEngine
                     .join()
                     .runAfterOpenTransactions(

@@ -30,6 +30,11 @@ public record ColumnChange(Column source, Column target) {
                 && fitsEveryValue();
     }
 
+    /** Like {@link #acceptsEveryValue}, for the conversions that only copy a field or widen a number. */
+    boolean cannotFail() {
+        return keepsFields() || (acceptsEveryValue() && keepsNumericValues() && isOrderPreservingWidening());
+    }
+
     public boolean addsAutoIncrement() {
         return target.isAutoIncrement() && !source.isAutoIncrement();
     }
@@ -85,6 +90,11 @@ public record ColumnChange(Column source, Column target) {
             case TEXT -> true;
             case FLOAT, BINARY, DATE, TIME, ENUM, JSON -> false;
         };
+    }
+
+    /** Returns whether every value that fits keeps its bytes in an index. */
+    public boolean keepsKeys() {
+        return getKeyEffect() == KeyEffect.SAME_BYTES;
     }
 
     KeyEffect getKeyEffect() {

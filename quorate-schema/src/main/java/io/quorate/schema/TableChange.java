@@ -49,6 +49,15 @@ public record TableChange(TableDefinition source, TableDefinition target) {
                 .findFirst();
     }
 
+    /** Returns whether every row that the source can hold converts without loss, and to a primary key of its own. */
+    public boolean convertsEveryRow() {
+        return getPrimaryKeyEffect().keepsOrder()
+                && target.indexes().stream().noneMatch(this::containsRowNumber)
+                && !addsColumnWithoutValue()
+                && !evaluatesExpressions()
+                && listColumnChanges().allMatch(ColumnChange::cannotFail);
+    }
+
     /** Returns the effect on the primary key, which may have different columns in the two layouts. */
     public KeyEffect getPrimaryKeyEffect() {
         if (containsRowNumber(target.primaryKey())) {
@@ -101,6 +110,22 @@ public record TableChange(TableDefinition source, TableDefinition target) {
                 : List.of();
         return target.checks().stream()
                 .filter(check -> !keptNames.contains(check.name()))
+                .toList();
+    }
+
+    /** Returns the target's foreign keys that the source lacks. One statement cannot drop and add a name. */
+    public List<ForeignKey> listAddedForeignKeys() {
+        TableDefinition renamed = source.withName(target.database(), target.name());
+        return target.foreignKeys().stream()
+                .filter(key -> renamed.findForeignKey(key.name()).isEmpty())
+                .toList();
+    }
+
+    /** Returns the target's foreign keys whose names the table did not have in the target's database. */
+    public List<ForeignKey> listForeignKeysWithNewNames() {
+        return target.foreignKeys().stream()
+                .filter(key -> !source.database().equals(target.database())
+                        || source.findForeignKey(key.name()).isEmpty())
                 .toList();
     }
 
@@ -236,6 +261,7 @@ public record TableChange(TableDefinition source, TableDefinition target) {
      */
     public TableDefinition planInverse() {
         // Stored rows can still hold fields of the columns that this change added, so their ids stay retired.
+        TableDefinition renamed = source.withName(target.database(), target.name());
         TableDefinition restored = new TableDefinition(
                 target.id(),
                 target.database(),
@@ -245,7 +271,8 @@ public record TableChange(TableDefinition source, TableDefinition target) {
                 target.nextColumnId(),
                 source.collation(),
                 source.comment(),
-                source.withName(target.database(), target.name()).checks());
+                renamed.checks(),
+                renamed.foreignKeys());
         return new TableChange(target, restored).planTarget(false);
     }
 

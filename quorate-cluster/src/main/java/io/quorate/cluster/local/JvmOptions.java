@@ -33,8 +33,7 @@ public final class JvmOptions {
             List.of("-XX:InlineSmallCode=800", "-XX:LoopOptsCount=5", "-XX:LoopMaxUnroll=1", "-XX:-LoopUnswitching");
 
     /**
-     * The kernel closes a killed process's sockets only after it has freed its memory, so huge pages shorten a failover
-     * by more than 100 ms. journal/commit-path.md has the measurements behind the options of nodes.
+     * journal/commit-path.md has the measurements behind these options.
      */
     private static final List<String> STANDARD_NODE = List.of(
             "-XX:+UseG1GC",
@@ -42,6 +41,8 @@ public final class JvmOptions {
             "-XX:MaxTenuringThreshold=1",
             // The young generation is fixed, so a larger heap would not shorten the pauses (journal/memory-budget.md).
             "-XX:GCTimeRatio=1",
+            // No marking starts during mixed collections, and large transactions fill the heap within eight of them.
+            "-XX:G1MixedGCCountTarget=2",
             "-XX:MetaspaceSize=128m",
             "-XX:ParallelGCThreads=4",
             "-XX:CICompilerCount=3",
@@ -86,8 +87,13 @@ public final class JvmOptions {
             "-XX:ActiveProcessorCount=2",
             "-XX:TrimNativeHeapInterval=5000");
 
-    private static final List<String> ROUTER =
-            List.of("-XX:+UseSerialGC", "-Xms192m", "-Xmx1g", "-Xmn96m", "-XX:MaxTenuringThreshold=2");
+    /**
+     * A failover takes branches that have never run, and would discard the router's compiled code while it holds a backlog.
+     * Its time is mostly the kernel's, so it loses little without that speculation (journal/failover-tail.md).
+     */
+    private static final List<String> ROUTER = List.of(
+            "-XX:+UseSerialGC", "-Xms192m", "-Xmx1g", "-Xmn96m", "-XX:MaxTenuringThreshold=2",
+            "-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0", "-XX:TypeProfileLevel=0", "-XX:-ProfileExceptionHandlers");
 
     private static final List<String> COORDINATOR =
             List.of("-XX:+UseSerialGC", "-Xms32m", "-Xmx512m", "-XX:TieredStopAtLevel=1");
@@ -137,11 +143,10 @@ public final class JvmOptions {
     }
 
     private static List<String> listStandardNodeOptions(NodeMemory memory) {
-        long heapMib = memory.getHeapBytes() >> 20;
         List<String> options = new ArrayList<>(STANDARD_NODE);
         options.addAll(QUICK_COMPILATION);
         options.addAll(
-                List.of("-Xmx" + heapMib + "m", "-Xms" + heapMib * 5 / 8 + "m", "-Xmn" + heapMib * 5 / 16 + "m"));
+                List.of("-Xmx" + (memory.getHeapBytes() >> 20) + "m", "-Xms" + (memory.getInitialHeapBytes() >> 20) + "m", "-Xmn" + (memory.getYoungGenerationBytes() >> 20) + "m"));
         return options;
     }
 

@@ -60,7 +60,8 @@ public final class ChangeReader {
                 .toList();
     }
 
-    private Change decodeEntry(LogEntry entry, LogHistory history) {
+    /** {@code history} must cover the entry. */
+    public Change decodeEntry(LogEntry entry, LogHistory history) {
         long index = entry.index();
         if (entry.kind() != EntryKind.DATA) {
             return new Change(index, PayloadHeader.NO_COMMIT_TIME, null);
@@ -83,7 +84,7 @@ public final class ChangeReader {
         CatalogTransition transition = history.findTransition(index);
         return transition == null
                 ? null
-                : new SchemaChange(
+                : SchemaChange.createChange(
                         transition,
                         transition.removedTables().stream()
                                 .map(history::getDefinition)

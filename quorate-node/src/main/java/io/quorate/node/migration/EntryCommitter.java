@@ -2,12 +2,17 @@ package io.quorate.node.migration;
 
 import io.quorate.commit.CommitService;
 import io.quorate.migration.MigrationPlan;
+import io.quorate.schema.TableChange;
 import io.quorate.sql.session.SqlEngine;
 import io.quorate.transaction.TableHold;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Commits DDL and migration entries. No method blocks, and futures fail with {@code SqlException}. Thread-safe. */
@@ -21,15 +26,26 @@ final class EntryCommitter {
 
     private final CommitService commitService;
     private final Supplier<SqlEngine> engine;
+    private final @Nullable String account;
 
     EntryCommitter(CommitService commitService, Supplier<SqlEngine> engine) {
+        this(commitService, engine, null);
+    }
+
+    private EntryCommitter(CommitService commitService, Supplier<SqlEngine> engine, @Nullable String account) {
+        this.account = account;
         this.commitService = commitService;
         this.engine = engine;
     }
 
+    /** Returns a committer whose entries record {@code sqlAccount}. */
+    EntryCommitter withAccount(String sqlAccount) {
+        return new EntryCommitter(commitService, engine, sqlAccount);
+    }
+
     /** Completes once the entry is committed and applied on this node. */
     CompletableFuture<@Nullable Void> commitPayload(long epoch, byte[] payload) {
-        return CommitService.adaptCallback(callback -> commitService.submit(epoch, payload, callback));
+        return CommitService.adaptCallback(account, callback -> commitService.submit(epoch, payload, callback));
     }
 
     /** Completes once a majority has confirmed that this node is still the primary of {@code epoch}. */
@@ -53,7 +69,7 @@ final class EntryCommitter {
     }
 
     CompletableFuture<@Nullable Void> runWithWritesHeld(long tableId, boolean resetsCounter, HeldAction action) {
-        return runWhenDrained(() -> engine.get().holdWrites(tableId), resetsCounter, action);
+        return runWhenDrained(() -> engine.get().holdWrites(tableId), RelatedTables.NONE, resetsCounter, action);
     }
 
     /**
@@ -61,20 +77,57 @@ final class EntryCommitter {
      * action} gets a future that completes once the earlier writes are applied. The hold ends with its result.
      */
     CompletableFuture<@Nullable Void> runCutOver(MigrationPlan plan, HeldAction action) {
+        return runCutOver(plan, RelatedTables.NONE, action);
+    }
+
+    /** Also holds the {@code related} tables. */
+    CompletableFuture<@Nullable Void> runCutOver(MigrationPlan plan, RelatedTables related, HeldAction action) {
         long tableId = plan.source().id();
         boolean resetsCounter = plan.hasRule(MigrationPlan.Rule.RESET_AUTO_INCREMENT);
-        boolean keepsRows = plan.getMethod() == MigrationPlan.Method.METADATA && !resetsCounter;
+        boolean keepsRows = plan.getMethod() == MigrationPlan.Method.METADATA
+                && !resetsCounter
+                && new TableChange(plan.source(), plan.target())
+                        .listAddedForeignKeys()
+                        .isEmpty();
         return runWhenDrained(
                 () -> keepsRows
                         ? engine.get().holdCommits(tableId)
                         : engine.get().holdWrites(tableId),
+                related,
                 resetsCounter,
                 action);
     }
 
-    /** A large transaction is applied before the hold begins, so that the held writes do not wait for it. */
+    /**
+     * Like {@link #runCutOver} for a build, but {@code action} gets a future that completes once the earlier writes are
+     * submitted. After its success the hold lasts until they have ended, because their pending rows have the old layout.
+     */
+    CompletableFuture<@Nullable Void> runPipelinedCutOver(MigrationPlan plan, HeldAction action) {
+        return runWithHold(
+                () -> engine.get().holdWrites(plan.source().id()),
+                plan.hasRule(MigrationPlan.Rule.RESET_AUTO_INCREMENT),
+                hold -> action.runWhileHeld(hold.getSubmitted()).thenCompose(_ -> hold.getDrained()));
+    }
+
     private CompletableFuture<@Nullable Void> runWhenDrained(
-            Supplier<TableHold> holdOpener, boolean resetsCounter, HeldAction action) {
+            Supplier<TableHold> holdOpener, RelatedTables related, boolean resetsCounter, HeldAction action) {
+        return runWithHold(holdOpener, resetsCounter, hold -> {
+            List<TableHold> holds = new ArrayList<>();
+            related.parentIds().forEach(tableId -> holds.add(engine.get().holdWrites(tableId)));
+            related.dependentIds().forEach(tableId -> holds.add(engine.get().holdCommits(tableId)));
+            CompletableFuture<?>[] drains = Stream.concat(Stream.of(hold), holds.stream())
+                    .map(TableHold::getDrained)
+                    .toArray(CompletableFuture<?>[]::new);
+            return action.runWhileHeld(CompletableFuture.allOf(drains))
+                    .whenComplete((_, _) -> holds.forEach(TableHold::close));
+        });
+    }
+
+    /** A large transaction is applied before the hold begins, so that the held writes do not wait for it. */
+    private CompletableFuture<@Nullable Void> runWithHold(
+            Supplier<TableHold> holdOpener,
+            boolean resetsCounter,
+            Function<TableHold, CompletableFuture<@Nullable Void>> action) {
         TableHold largeCommits = engine.get().holdLargeCommits();
         return largeCommits
                 .getDrained()
@@ -82,7 +135,7 @@ final class EntryCommitter {
                     // LOCK TABLES can delay the holds without limit.
                     AFTER_LARGE_COMMIT_TIMEOUT.execute(largeCommits::close);
                     TableHold hold = holdOpener.get();
-                    return action.runWhileHeld(hold.getDrained()).whenComplete((_, failure) -> {
+                    return action.apply(hold).whenComplete((_, failure) -> {
                         if (resetsCounter && failure == null) {
                             hold.discardAutoIncrementCounter();
                         }

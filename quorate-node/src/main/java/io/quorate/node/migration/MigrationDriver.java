@@ -23,6 +23,7 @@ import io.quorate.replication.NodeId;
 import io.quorate.schema.RowNumberColumn;
 import io.quorate.schema.TableDefinition;
 import io.quorate.sql.session.SqlEngine;
+import io.quorate.store.Store;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -44,6 +45,9 @@ final class MigrationDriver {
     /** Bounds the delay of a start for a node that is catching up. */
     private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(2);
 
+    /** A primary whose writes take longer to be applied checks its readiness while it holds them. */
+    private static final Duration PROMPT_APPLY_TIMEOUT = Duration.ofMillis(100);
+
     /** What the drivers of one node share. {@code stepRequester} schedules the next {@link #advanceMigration}. */
     record Services(
             Replica replica,
@@ -54,6 +58,7 @@ final class MigrationDriver {
             LocalBuilds builds,
             Supplier<SqlEngine> engine,
             Runnable stepRequester,
+            Store store,
             LongPredicate isRewriteDelayed,
             Supplier<BuildOrder> buildOrder) {}
 
@@ -69,6 +74,7 @@ final class MigrationDriver {
     private volatile List<Conflict> conflicts = List.of();
     private volatile @Nullable String waitReason;
     private volatile @Nullable PacedNumbering numbering;
+    private volatile @Nullable PacedValidation validation;
 
     MigrationDriver(Services services, long epoch, LongSupplier roundNumbers, CutOverGuard cutOverGuard) {
         this.cutOverGuard = cutOverGuard;
@@ -80,7 +86,13 @@ final class MigrationDriver {
 
     /** Returns the conflicts that held on the primary's data at the last check. */
     List<Conflict> getConflicts() {
-        return conflicts;
+        PacedValidation current = validation;
+        return conflicts.isEmpty() && current != null ? current.listOrphans() : conflicts;
+    }
+
+    /** Returns the progress of validating the new foreign keys, until that allows the cut-over. */
+    Optional<String> describeValidation() {
+        return Optional.ofNullable(validation).flatMap(PacedValidation::findWaitReason);
     }
 
     @Nullable
@@ -94,7 +106,8 @@ final class MigrationDriver {
     }
 
     boolean isBuildDeferred() {
-        return controller.isPrimaryBuildDeferred();
+        // The validation reads the primary's own shadow table.
+        return validation == null && controller.isPrimaryBuildDeferred();
     }
 
     void handleStepDown() {
@@ -117,6 +130,10 @@ final class MigrationDriver {
     /** {@code migration} must be first in its table's queue. */
     void advanceMigration(Migration migration) {
         collectEndedStep();
+        if (validation == null) {
+            validation = PacedValidation.createIfNeeded(services, migration, this::commitEntry);
+        }
+        Optional.ofNullable(validation).ifPresent(each -> each.advanceValidation(migration.controls()));
         List<VoterState> voters = migration.stage() instanceof Stage.Running running
                 ? services.reports().listVoterStates(running.buildId())
                 : List.of();
@@ -171,6 +188,13 @@ final class MigrationDriver {
                         && services.isRewriteDelayed().test(plan.source().id())
                 ? "a consistency check, backup or repair is comparing the table again after its previous rewrite"
                 : cutOverGuard.findWaitReason(leftOutNodes, services.reports().getServedIndexes());
+        reason = describeValidation()
+                .or(() -> services.planner()
+                        .findDependentMigration(plan)
+                        .map(other ->
+                                "the cut-over changes a foreign key of table %s, and so waits for its migration %s"
+                                        .formatted(other.spec().table(), other.getId())))
+                .orElse(reason);
         if (reason != null) {
             waitReason = reason;
             controller.onStepEnded(false, System.nanoTime());
@@ -293,13 +317,31 @@ final class MigrationDriver {
 
     private CompletableFuture<?> cutOver(Migration migration, Stage.Running running, List<String> leftOutNodes) {
         return holdLimit
-                .prepareHold(() -> services.committer()
-                        .awaitCommits(running.plan().source().id())
-                        .thenCompose(_ -> services.builds().confirmReady(running)))
+                .prepareHold(() -> probeReadiness(running))
                 .thenCompose(mayHold -> {
                     checkAttempt(mayHold, migration);
-                    return commitCutOver(migration, running, leftOutNodes);
-                });
+                    return confirmLastingReadiness(migration, running);
+                })
+                .thenCompose(staysReady -> commitCutOver(migration, running, leftOutNodes, staysReady));
+    }
+
+    /**
+     * Completes with whether the cut-over needs no check while it holds the writes. Apply must be prompt for that, because
+     * nothing limits the hold once the entry is appended.
+     */
+    private CompletableFuture<Boolean> confirmLastingReadiness(Migration migration, Stage.Running running) {
+        if (!services.builds().isConflictFree(running)
+                || services.planner().involvesOtherTables(migration.spec(), running.plan())) {
+            return CompletableFuture.completedFuture(false);
+        }
+        return probeReadiness(running).completeOnTimeout(false, PROMPT_APPLY_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    /** Waits for the same events as a hold, but delays no write. */
+    private CompletableFuture<Boolean> probeReadiness(Stage.Running running) {
+        return services.committer()
+                .awaitCommits(running.plan().source().id())
+                .thenCompose(_ -> services.builds().confirmReady(running));
     }
 
     private static void checkAttempt(boolean mayContinue, Migration migration) {
@@ -313,31 +355,59 @@ final class MigrationDriver {
 
     /**
      * No write to the table is appended between the readiness check and the entry, so the shadow table that was exact
-     * and free of conflicts at the check still is at the entry, on every node.
+     * and free of conflicts at the check still is at the entry, on every node. If it {@code staysReady} whatever is
+     * written, the entry follows the last write without that check, which saves a commit's round trip.
      */
-    private CompletableFuture<?> commitCutOver(Migration migration, Stage.Running running, List<String> leftOutNodes) {
+    private CompletableFuture<?> commitCutOver(
+            Migration migration, Stage.Running running, List<String> leftOutNodes, boolean staysReady) {
         byte[] payload = new MigrationEntry.CutOver(
                         migration.getId(), running.buildId(), Instant.now(), leftOutNodes, countCopiedRows(running))
                 .encode();
         EntryCommitter committer = services.committer();
-        return committer.runCutOver(running.plan(), drained -> {
+        RelatedTables related = services.planner().findRelatedTables(migration.spec(), running.plan());
+        boolean isPipelined = staysReady && related.equals(RelatedTables.NONE);
+        EntryCommitter.HeldAction action = earlierWrites -> {
             long startNanos = System.nanoTime();
             return holdLimit
-                    .limitWait(drained.thenCompose(_ -> services.builds().confirmReady(running)))
+                    .limitWait(earlierWrites
+                            .thenCompose(_ -> isPipelined
+                                    ? CompletableFuture.completedFuture(true)
+                                    : services.builds().confirmReady(running))
+                            .thenCompose(ready -> ready
+                                    ? confirmForeignKeys(migration, running, related)
+                                    : CompletableFuture.completedFuture(false)))
                     .thenCompose(ready -> {
                         checkAttempt(ready, migration);
                         return committer.commitPayload(epoch, payload);
                     })
                     .thenRun(() -> LOG.info(
-                            "migration {} cut over: write_hold_micros={}, left_out={}",
+                            "migration {} cut over: write_hold_micros={}, left_out={}, pipelined={}",
                             migration.getId(),
                             (System.nanoTime() - startNanos) / 1000,
-                            leftOutNodes));
-        });
+                            leftOutNodes,
+                            isPipelined));
+        };
+        return isPipelined
+                ? committer.runPipelinedCutOver(running.plan(), action)
+                : committer.runCutOver(running.plan(), related, action);
+    }
+
+    /** Runs under the holds, which keep the {@code held} tables from being created, replaced or written. */
+    private CompletableFuture<Boolean> confirmForeignKeys(
+            Migration migration, Stage.Running running, RelatedTables held) {
+        boolean holdsAll = services.planner()
+                .findRelatedTables(migration.spec(), running.plan())
+                .equals(held);
+        PacedValidation current = validation;
+        return holdsAll && current != null ? current.confirmValid() : CompletableFuture.completedFuture(holdsAll);
     }
 
     /** The estimate of a ready build is the number of rows that it has scanned. */
     private long countCopiedRows(Stage.Running running) {
+        PacedValidation current = validation;
+        if (current != null) {
+            return current.countRows();
+        }
         return services.builds().listReports().stream()
                 .filter(report -> report.buildId() == running.buildId())
                 .mapToLong(report -> report.progress().estimatedRowCount())
