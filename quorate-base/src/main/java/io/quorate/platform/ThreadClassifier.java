@@ -102,7 +102,7 @@ final class ThreadClassifier {
             return SchedulingClass.URGENT;
         } else if ((isCommitThread || isCollector) && ThreadPlacement.flags.contains("short")) {
             return SchedulingClass.SHORT;
-        } else if (threadName.matches("C. CompilerThre") && ThreadPlacement.flags.contains("idlejit")) {
+        } else if ((threadName.matches("C. CompilerThre") && ThreadPlacement.flags.contains("idlejit")) || (threadName.equals("C2 CompilerThre") && ThreadPlacement.flags.contains("idlec2"))) {
             return SchedulingClass.IDLE;
         }
         return switch (threadName) {
