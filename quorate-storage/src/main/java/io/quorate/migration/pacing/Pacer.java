@@ -28,6 +28,9 @@ public final class Pacer {
     /** The floor of a replica that has lost time, as in a restart, and may be needed for the majority. */
     static final double CATCH_UP_BUDGET = 2 * MIN_BUDGET;
 
+    /** A little more than one processor writes while it scans rows of 200 bytes. */
+    private static final double WRITTEN_BYTES_PER_PROCESSOR_SECOND = 144 << 20;
+
     private static final long ADJUSTMENT_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
     /** The budget is steady when this share of the samples exceeds the limit, which keeps the p99 below it. */
     private static final double TARGET_EXCESS = 0.006;
@@ -87,7 +90,7 @@ public final class Pacer {
     }
 
     Pacer(int workerCount, IoBudget ioBudget, InstantSource clock) {
-        this.ioBudget = ioBudget;
+        this.ioBudget = new SpacedWrites(ioBudget, () -> getWriteRate(System.nanoTime()), System::nanoTime);
         this.workerCount = workerCount;
         baselinePauses = new BaselinePauses(clock);
     }
@@ -170,6 +173,12 @@ public final class Pacer {
         return recoveryNanos > 0 || load.isLoaded(nowNanos)
                 ? Math.min(workerCount, Math.max(loadedBudget, isBehind ? CATCH_UP_BUDGET : MIN_BUDGET))
                 : workerCount;
+    }
+
+    /** Returns the bytes per second at which tasks in the node may write, or infinity while the budget is at its maximum. */
+    double getWriteRate(long nowNanos) {
+        double budget = getBudget(nowNanos);
+        return budget < workerCount ? WRITTEN_BYTES_PER_PROCESSOR_SECOND * budget : Double.POSITIVE_INFINITY;
     }
 
     /**

@@ -99,6 +99,26 @@ class PacerTest {
     }
 
     @Test
+    void spacesWritesOnlyWhileTheBudgetIsReduced() {
+        IoBudget writes = new SpacedWrites(IoBudget.UNLIMITED, () -> replica.getWriteRate(nowNanos), () -> nowNanos);
+        assertThat(measureTransferMillis(writes, IoBudget.Kind.WRITE)).isZero();
+
+        simulateCommits(primary, 1000, () -> 20, false);
+
+        assertThat(measureTransferMillis(writes, IoBudget.Kind.READ)).isZero();
+        assertThat(measureTransferMillis(writes, IoBudget.Kind.WRITE)).isCloseTo(100, within(5L));
+    }
+
+    /** Transfers 8.75 MiB. */
+    private long measureTransferMillis(IoBudget budget, IoBudget.Kind kind) {
+        long transferStartNanos = nowNanos;
+        for (int request = 0; request < 70; request++) {
+            nowNanos += budget.reserveBytes(kind, 128 << 10);
+        }
+        return (nowNanos - transferStartNanos) / MILLISECOND;
+    }
+
+    @Test
     void ignoresOneStallInTheBaseline() {
         simulateCommits(primary, 7000, () -> 20, false);
         simulateCommits(primary, 500, () -> 200, false);
