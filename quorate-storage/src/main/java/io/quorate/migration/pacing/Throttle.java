@@ -157,6 +157,11 @@ public final class Throttle {
         return state.controls().urgent();
     }
 
+    /** Returns whether the clients' load currently limits the build. */
+    public boolean isPaced() {
+        return !isUrgent() && pacer.getBudget(nanoClock.getAsLong()) < pacer.getWorkerCount();
+    }
+
     public boolean isCancelled() {
         return cancelled;
     }

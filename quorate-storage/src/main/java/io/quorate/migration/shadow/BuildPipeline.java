@@ -1,5 +1,7 @@
 package io.quorate.migration.shadow;
 
+import java.util.concurrent.ThreadLocalRandom;
+import io.quorate.migration.pacing.Throttle;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.quorate.base.Deadline;
@@ -24,6 +26,11 @@ final class BuildPipeline {
     /** A drop stalls apply briefly, so it waits until a prompt cut-over is unlikely. */
     private static final long DELTA_RETENTION_NANOS = MILLISECONDS.toNanos(5000);
 
+    /** Under load the nodes start at different times, so that no majority compiles the same code at once. */
+    private static final long MAX_START_DELAY_NANOS = MILLISECONDS.toNanos(1200);
+
+    private static final long MIN_SPREAD_TABLE_BYTES = 64 << 20;
+
     private final BuildContext context;
     private final BuildEnvironment environment;
     private final Capture capture;
@@ -41,16 +48,10 @@ final class BuildPipeline {
      *
      * @param unmergedResults the value of {@link Capture#restoreTasks}
      * @param stateFlush the job that makes the attempt durable. Until it ends, only the node can read the source, so only
-     *     a build without a worker process or a row limit overlaps it with its scan.
+     *     a build without a worker process, a row limit or load overlaps it with its scan.
      */
     void run(List<TaskResult> unmergedResults, CompletableFuture<Boolean> stateFlush) throws IOException {
-        boolean usesWorker = !environment.throttle().isUrgent()
-                && environment
-                        .taskRunner()
-                        .canUseWorker(context.keyspaces().source().estimateBytes());
-        if (usesWorker || environment.throttle().getMaxRowsPerSecond() > 0) {
-            context.workers().awaitAll(List.of(stateFlush));
-        }
+        waitForStart(stateFlush);
         environment.throttle().setFileAccess(context.selectFileAccess());
         Directories.deleteRecursively(context.getLinkDirectory());
         Files.createDirectory(context.getLinkDirectory());
@@ -80,6 +81,19 @@ final class BuildPipeline {
             }
             context.progress().startPhase(Phase.READY);
             stayReady(scheduler);
+        }
+    }
+
+    private void waitForStart(CompletableFuture<Boolean> stateFlush) {
+        Throttle throttle = environment.throttle();
+        long tableBytes = context.keyspaces().source().estimateBytes();
+        boolean isSpread = throttle.isPaced() && tableBytes >= MIN_SPREAD_TABLE_BYTES;
+        if (isSpread && context.work().getTaskCount() == 0) {
+            throttle.sleep(ThreadLocalRandom.current().nextLong(MAX_START_DELAY_NANOS));
+        }
+        boolean usesWorker = !throttle.isUrgent() && environment.taskRunner().canUseWorker(tableBytes);
+        if (isSpread || usesWorker || throttle.getMaxRowsPerSecond() > 0) {
+            context.workers().awaitAll(List.of(stateFlush));
         }
     }
 
