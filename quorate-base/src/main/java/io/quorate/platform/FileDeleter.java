@@ -40,6 +40,10 @@ public final class FileDeleter {
         isSpaceLow = isLow;
     }
 
+    public boolean isSpaceLow() {
+        return isSpaceLow;
+    }
+
     /**
      * Like {@link Files#deleteIfExists}, but returns later. Other hard links keep the content. Without one, a reader that
      * has the file open may find it truncated.

@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  * (journal/disk-scheduler.md). Thread-safe.
  *
  * <p>One rate spaces out the requests of builds, transfers and deletions. It rises while the mean of both latencies
- * stays near its value without that work, and otherwise falls, to a floor. Compactions and flushes have no limit, because a
- * delay makes them write more, so this work yields to them too.
+ * stays near its value without that work, and otherwise falls, to a floor. Compactions and flushes cannot wait for long, and have a
+ * rate of their own ({@link CompactionPacer}).
  */
 public final class IoScheduler implements IoBudget {
     /** The floor, in written bytes. It suffices for about 60,000 rows/s of a cold build. */
@@ -86,6 +86,11 @@ public final class IoScheduler implements IoBudget {
 
     public synchronized long getBytesPerSecond() {
         return (long) bytesPerSecond;
+    }
+
+    /** Returns the mean time of the fsyncs in the last finished interval, or 0 if it had none. */
+    public synchronized long getMeanSyncNanos() {
+        return syncLatency.getMeanNanos();
     }
 
     /** Returns the latency that last lowered the rate, or null if the rate delays nothing. */

@@ -34,19 +34,26 @@ final class MeanLatency {
     private final LongAdder sampleCount = new LongAdder();
     private double baselineNanos;
     private long intervalCount;
+    private double meanNanos;
 
     void recordSample(long nanos) {
         sumNanos.add(nanos);
         sampleCount.increment();
     }
 
+    /** Returns the mean of the last finished interval, or 0 if it had no sample. */
+    long getMeanNanos() {
+        return (long) meanNanos;
+    }
+
     /** The baseline rises only if {@code isQuiet}, which means that the paced work is at its floor or below. */
     State finishInterval(boolean isQuiet, boolean hasPacedWork, double toleratedDelayNanos) {
         long count = sampleCount.sumThenReset();
         if (count == 0) {
+            meanNanos = 0;
             return State.IDLE;
         }
-        double meanNanos = (double) sumNanos.sumThenReset() / count;
+        meanNanos = (double) sumNanos.sumThenReset() / count;
         intervalCount++;
         if (isQuiet || intervalCount == 1 || meanNanos < baselineNanos) {
             double weight = Math.max(1.0 / intervalCount, isQuiet ? QUIET_WEIGHT : BUSY_WEIGHT);

@@ -58,7 +58,7 @@ public final class BuildSpeed {
 
     private double assumeSpeedup(double processorCount) {
         return writesPerSecond > MAX_IDLE_WRITES_PER_SECOND
-                ? Math.min(pacer.getBudgetUnderLoad(), LOADED_PROCESSOR_SHARE * processorCount)
+                ? Math.min(Pacer.MIN_BUDGET, LOADED_PROCESSOR_SHARE * processorCount)
                 : Math.min(pacer.getWorkerCount(), processorCount);
     }
 

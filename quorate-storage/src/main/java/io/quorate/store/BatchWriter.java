@@ -1,5 +1,6 @@
 package io.quorate.store;
 
+import java.util.concurrent.atomic.AtomicLong;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.quorate.store.payload.StoreException;
@@ -64,6 +65,8 @@ final class BatchWriter {
     /** Held during each {@link #writeRecords}. */
     private final Lock batchLock = new ReentrantLock();
 
+    private final AtomicLong writtenBytes = new AtomicLong();
+
     private volatile @Nullable UnflushedWrites unflushedWrites;
 
     BatchWriter(RocksDB rocksDb, WriteOptions options) {
@@ -113,12 +116,18 @@ final class BatchWriter {
      * snapshot must not be taken during the call.
      */
     void writeRecords(BatchRecords records, Runnable concurrentWork) {
+        writtenBytes.addAndGet(records.getSizeBytes());
         batchLock.lock();
         try {
             writeBatch(records, addRecording(records, concurrentWork));
         } finally {
             batchLock.unlock();
         }
+    }
+
+    /** Returns the size of the records since the previous call. Thread-safe. */
+    long takeWrittenBytes() {
+        return writtenBytes.getAndSet(0);
     }
 
     /** Records the keys of all writes after the returned sequence number in {@code writes}. Thread-safe. */

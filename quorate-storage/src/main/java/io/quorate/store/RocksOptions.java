@@ -1,5 +1,7 @@
 package io.quorate.store;
 
+import org.rocksdb.RateLimiter;
+import io.quorate.platform.CompactionPacer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.quorate.store.payload.StoreException;
@@ -49,6 +51,13 @@ final class RocksOptions implements AutoCloseable {
 
     private static final long READ_REQUEST_BYTES = 256 << 10;
 
+    /** At the lowest rate, each period allows about one request. */
+    private static final long RATE_PERIOD_MICROS = 4000;
+
+    /** Flushes have priority over compactions in it. */
+    private final RateLimiter fileWriteLimiter =
+            new RateLimiter(CompactionPacer.UNLIMITED_BYTES_PER_SECOND, RATE_PERIOD_MICROS);
+
     private final BloomFilter bloomFilter = new BloomFilter(10);
     private final WriteOptions writeOptions =
             new WriteOptions().setDisableWAL(true).setMemtableInsertHintPerBatch(true);
@@ -58,13 +67,14 @@ final class RocksOptions implements AutoCloseable {
     private final DBOptions databaseOptions;
     private final ColumnFamilyOptions keyspaceOptions;
     private final ColumnFamilyOptions filteredKeyspaceOptions;
+    private long takenFileBytes;
 
     RocksOptions(StoreOptions options, Cache cache, int tableFileCount) {
         this.cache = cache;
         writeBufferManager = new WriteBufferManager(options.writeBufferBytes(), cache);
         databaseOptions = createDatabaseOptions(options)
                 .setMaxOpenFiles(tableFileCount < MIN_FILE_COUNT_FOR_LAZY_OPEN ? -1 : MAX_OPEN_FILE_COUNT)
-                .setWriteBufferManager(writeBufferManager)
+                .setWriteBufferManager(writeBufferManager).setRateLimiter(fileWriteLimiter)
                 .setSstFileManager(fileManager);
         keyspaceOptions = createKeyspaceOptions(options).setTableFormatConfig(createTableConfig());
         // About 8 bits for each row of 200 bytes.
@@ -199,6 +209,18 @@ final class RocksOptions implements AutoCloseable {
         return fileManager.getTotalSize();
     }
 
+    /** Limits the writes of flushes and compactions. */
+    void setFileWriteRate(long bytesPerSecond) {
+        fileWriteLimiter.setBytesPerSecond(bytesPerSecond);
+    }
+
+    /** Returns the bytes that flushes and compactions have written since the previous call. */
+    long takeFileBytes() {
+        long previousBytes = takenFileBytes;
+        takenFileBytes = fileWriteLimiter.getTotalBytesThrough();
+        return takenFileBytes - previousBytes;
+    }
+
     WriteOptions getWriteOptions() {
         return writeOptions;
     }
@@ -210,6 +232,7 @@ final class RocksOptions implements AutoCloseable {
         databaseOptions.close();
         writeBufferManager.close();
         fileManager.close();
+        fileWriteLimiter.close();
         writeOptions.close();
         bloomFilter.close();
     }

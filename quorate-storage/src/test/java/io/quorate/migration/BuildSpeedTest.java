@@ -20,7 +20,7 @@ class BuildSpeedTest {
         setWriteRate(5000);
 
         assertThat(estimateSeconds(16))
-                .isEqualTo(Math.round(400 / pacer.getBudgetUnderLoad()))
+                .isEqualTo(Math.round(400 / Pacer.MIN_BUDGET))
                 .isGreaterThanOrEqualTo(200);
     }
 

@@ -5,34 +5,61 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.quorate.base.PeriodicTask;
 import io.quorate.cluster.MemoryProfile;
 import io.quorate.platform.BlockReadStatistics;
+import io.quorate.platform.CompactionPacer;
+import io.quorate.platform.FileDeleter;
 import io.quorate.platform.IoScheduler;
+import io.quorate.store.Store;
+import io.quorate.store.WriteRateControl;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
-/** Runs a node's {@link IoScheduler}. */
-public final class DiskScheduling {
+/** Runs a node's {@link IoScheduler}, and paces its flushes and compactions. */
+public final class DiskScheduling implements AutoCloseable {
     /** Many nodes of the small profile share a host, so they wake less often. */
     private static final Duration SMALL_PROFILE_INTERVAL = Duration.ofMillis(500);
 
     private static final Duration STANDARD_INTERVAL = Duration.ofMillis(100);
 
     private final IoScheduler scheduler;
+    private final WriteRateControl writeRateControl;
+    private final BooleanSupplier hasMigration;
+    private @Nullable PeriodicTask task;
     private long readCount = BlockReadStatistics.getReadCount();
     private long readNanos = BlockReadStatistics.getLatencyNanos();
+    private long intervalStartNanos = System.nanoTime();
+    private volatile long compactionBytesPerSecond = CompactionPacer.UNLIMITED_BYTES_PER_SECOND;
 
-    private DiskScheduling(IoScheduler scheduler) {
+    public DiskScheduling(IoScheduler scheduler, Store store, BooleanSupplier hasMigration) {
         this.scheduler = scheduler;
+        this.hasMigration = hasMigration;
+        writeRateControl = new WriteRateControl(store);
     }
 
-    public static PeriodicTask startTask(IoScheduler scheduler, MemoryProfile profile, PrometheusRegistry registry) {
-        GaugeWithCallback.builder()
-                .name("quorate_background_io_limit_bytes_per_second")
-                .help("The disk bandwidth that builds and snapshots may use; a read counts half")
-                .callback(callback -> callback.call((double) scheduler.getBytesPerSecond()))
-                .register(registry);
-        return PeriodicTask.start(
+    public void start(MemoryProfile profile, PrometheusRegistry registry) {
+        registerGauge(
+                registry,
+                "quorate_background_io_limit_bytes_per_second",
+                "The disk bandwidth that builds and snapshots may use; a read counts half",
+                scheduler::getBytesPerSecond);
+        registerGauge(
+                registry,
+                "quorate_compaction_limit_bytes_per_second",
+                "The rate at which flushes and compactions may write",
+                () -> compactionBytesPerSecond);
+        task = PeriodicTask.start(
                 "schedule disk I/O",
                 profile == MemoryProfile.SMALL ? SMALL_PROFILE_INTERVAL : STANDARD_INTERVAL,
-                new DiskScheduling(scheduler)::finishInterval);
+                this::finishInterval);
+    }
+
+    private static void registerGauge(PrometheusRegistry registry, String name, String help, LongSupplier value) {
+        GaugeWithCallback.builder()
+                .name(name)
+                .help(help)
+                .callback(callback -> callback.call((double) value.getAsLong()))
+                .register(registry);
     }
 
     private void finishInterval() {
@@ -44,5 +71,21 @@ public final class DiskScheduling {
             scheduler.recordReadLatency((readNanos - previousNanos) / (readCount - previousCount));
         }
         scheduler.adjustRate();
+
+        long previousStartNanos = intervalStartNanos;
+        intervalStartNanos = System.nanoTime();
+        // Compactions return space, so no latency delays them while it is low.
+        compactionBytesPerSecond = writeRateControl.finishInterval(
+                intervalStartNanos - previousStartNanos,
+                FileDeleter.PROCESS.isSpaceLow() ? 0 : scheduler.getMeanSyncNanos(),
+                hasMigration.getAsBoolean());
+    }
+
+    @Override
+    public void close() {
+        if (task != null) {
+            task.close();
+        }
+        writeRateControl.close();
     }
 }

@@ -1,5 +1,6 @@
 package io.quorate.node.migration;
 
+import io.quorate.migration.pacing.Pacer;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -11,15 +12,14 @@ import java.util.function.ToDoubleFunction;
 
 /** The settings and the metrics of a node's {@link BuildWorker}. */
 public final class BuildWorkers {
-    /** A smaller table is built in about the time that a worker needs to start. */
-    private static final long MIN_TABLE_BYTES = Long.getLong("quorate.worker.min.table.mib", 64) << 20;
+    /** A new worker costs as much processor time as the rows of 1 GiB (journal/build-pacing.md). */
+    private static final long MIN_TABLE_BYTES = Long.getLong("quorate.worker.min.table.mib", 4096) << 20;
 
     /** The worker's memory outside its heap, without the pages of files that it shares with the node. */
     private static final long JVM_OVERHEAD_BYTES = 40L << 20;
 
     private static final double FLOOR_SHARE = 0.1;
     private static final double MIN_FLOOR_PROCESSOR_COUNT = 0.2;
-    private static final double MAX_FLOOR_PROCESSOR_COUNT = 1;
 
     private BuildWorkers() {}
 
@@ -29,7 +29,7 @@ public final class BuildWorkers {
         return new WorkerSettings(
                 JvmOptions.createWorkerCommand(WorkerMain.class, heapBytes),
                 threadCount,
-                Math.clamp(FLOOR_SHARE * processorCount, MIN_FLOOR_PROCESSOR_COUNT, MAX_FLOOR_PROCESSOR_COUNT),
+                Math.clamp(FLOOR_SHARE * processorCount, MIN_FLOOR_PROCESSOR_COUNT, Pacer.MIN_BUDGET),
                 MIN_TABLE_BYTES);
     }
 

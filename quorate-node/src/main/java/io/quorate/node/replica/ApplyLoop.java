@@ -354,6 +354,7 @@ public final class ApplyLoop implements ApplyExecutor, ApplyQueue, AutoCloseable
         unwrittenBatches.clear();
         queuedBytes.addAndGet(-byteCount);
         commits.completeCommits();
+        pacer.recordAppliedEntries(index - previousIndex, startNanos);
         if (index > previousIndex && reportsLag) {
             long deferredNanos = Math.clamp(deferralEndNanos - oldest.commitNanos(), 0, MAX_DEFERRAL_NANOS);
             pacer.recordApplyLag(Math.max(0, dueNanos - oldest.commitNanos() - deferredNanos));

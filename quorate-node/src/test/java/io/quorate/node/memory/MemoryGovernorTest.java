@@ -39,7 +39,7 @@ class MemoryGovernorTest {
         }
 
         @Override
-        public Boolean decodeResult(byte[] result) {
+        public Boolean acceptResult(byte[] result, long processorNanos) {
             return false;
         }
 

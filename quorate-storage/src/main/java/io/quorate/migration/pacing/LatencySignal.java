@@ -16,12 +16,11 @@ final class LatencySignal {
     static final long WINDOW_NANOS = SECONDS.toNanos(2);
     private static final int BASELINE_WINDOW_COUNT = 4;
 
-    /** Clients should see at most 1.5 times their p99, and they also wait in places that the node cannot measure. */
-    private static final double TOLERATED_RATIO = 1.3;
 
     private static final long OVERLOAD_MARGIN_NANOS = Duration.ofMillis(8).toNanos();
 
     private final long minLimitNanos;
+    private final double toleratedRatio;
     private final Deque<Histogram> baselineWindows = new ArrayDeque<>();
     private final Histogram samples = new Histogram(2);
     private long windowStartNanos;
@@ -29,7 +28,8 @@ final class LatencySignal {
     private long excessCount;
     private long overloadCount;
 
-    LatencySignal(long minLimitNanos) {
+    LatencySignal(long minLimitNanos, double toleratedRatio) {
+this.toleratedRatio = toleratedRatio;
         this.minLimitNanos = minLimitNanos;
         limitNanos = minLimitNanos;
     }
@@ -65,7 +65,7 @@ final class LatencySignal {
         baselineWindows.addLast(samples.copy());
         samples.reset();
         baselineWindows.forEach(samples::add);
-        limitNanos = Math.max(minLimitNanos, (long) (samples.getValueAtPercentile(99) * TOLERATED_RATIO));
+        limitNanos = Math.max(minLimitNanos, (long) (samples.getValueAtPercentile(99) * toleratedRatio));
         clearSamples();
     }
 

@@ -1,8 +1,8 @@
 package io.quorate.migration.pacing;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.quorate.platform.BackgroundScheduler;
 import io.quorate.platform.IoBudget;
 import java.time.InstantSource;
 import java.util.Collections;
@@ -11,51 +11,55 @@ import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives the builds of one node the processor time that its foreground latencies leave free. Thread-safe.
+ * Gives the builds of one node, its worker process included, the processor time that its foreground latencies leave free
+ * (journal/build-pacing.md). Thread-safe.
  *
- * <p>The budget, in processors, grows while every signal stays near its value without
- * builds, and shrinks otherwise. A migration raises latencies a little at any speed, so only overload takes the budget
- * below a base value, and nothing takes it below a floor (journal/background-scheduling.md). Every node's build affects
- * the write latency but only the primary can measure it, so the primary shares its readings.
+ * <p>A percentile over a whole migration allows a fixed share of slow requests. The budget, in processors, starts at its
+ * floor and grows only while that share is not used up. Every node's build affects the write latency but only the primary
+ * can measure it, so the primary shares its readings.
  */
 public final class Pacer {
+    /** In processors. No latency takes the budget below it, so that every build finishes. */
+    public static final double MIN_BUDGET = 0.5;
+
     private static final long ADJUSTMENT_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
     /** The budget is steady when this share of the samples exceeds the limit, which keeps the p99 below it. */
-    private static final double TARGET_EXCESS = 0.004;
-    /** Bounds the effect of one interval, because a stall can have a cause other than the build. */
-    private static final double MAX_COUNTED_EXCESS = 0.06;
-
-    /** Below the base value, the budget is steady when this share of the samples shows overload. */
-    private static final double TARGET_OVERLOAD = 0.02;
+    private static final double TARGET_EXCESS = 0.006;
+    /** Bounds the decrease in one interval, because a stall can have a cause other than the build. */
+    private static final double MAX_COUNTED_EXCESS = 0.1;
+    /** For the same reason, no stall keeps the budget from growing for longer than this. */
+    private static final long MAX_RECOVERY_NANOS = SECONDS.toNanos(10);
 
     private static final long PROMOTION_PAUSE_NANOS = MILLISECONDS.toNanos(2000);
-
     /** Lets a build finish however often the primary changes. */
     private static final long MIN_PAUSE_INTERVAL_NANOS = 5 * PROMOTION_PAUSE_NANOS;
 
     private static final double GAIN = 4;
+    /** Clients should see at most 1.5 times their write p99, and they also wait where the node cannot measure it. */
+    private static final double TOLERATED_WRITE_RATIO = 1.3;
+    /** Reads and apply have absolute limits only. */
+    private static final double TOLERATED_LOCAL_RATIO = 2;
 
-    private final LatencySignal writeLatency = new LatencySignal(MILLISECONDS.toNanos(2));
-    private final LatencySignal readLatency = new LatencySignal(MILLISECONDS.toNanos(5));
-    private final LatencySignal applyLag = new LatencySignal(MILLISECONDS.toNanos(250));
+    private final LatencySignal writeLatency = new LatencySignal(MILLISECONDS.toNanos(2), TOLERATED_WRITE_RATIO);
+    private final LatencySignal readLatency = new LatencySignal(MILLISECONDS.toNanos(8), TOLERATED_LOCAL_RATIO);
+    private final LatencySignal applyLag = new LatencySignal(MILLISECONDS.toNanos(250), TOLERATED_LOCAL_RATIO);
     private final Map<String, LatencySignal> localSignals = Map.of("read_latency", readLatency, "apply_lag", applyLag);
     private final Map<String, LatencyReading> unusedReadings = new HashMap<>();
     private final RateLimiter workerTime = new RateLimiter();
+    private final LoadDetector load = new LoadDetector();
     private final BaselinePauses baselinePauses;
     private final IoBudget ioBudget;
     private final int workerCount;
-    private final double minBudget;
-    private final double baseBudget;
-    private final BooleanSupplier hasSpareTime;
-    private double budget;
+    private double loadedBudget = MIN_BUDGET;
+    /** The time without slow requests after which their share is back at {@link #TARGET_EXCESS}. */
+    private double recoveryNanos;
+
     private long adjustmentNanos = System.nanoTime();
     private long writeReadingNanos = adjustmentNanos;
     private long nextPauseNanos = adjustmentNanos;
-    private long pauseEndNanos = adjustmentNanos;
     private long lastEpoch;
     private volatile @Nullable String throttleReason;
 
@@ -65,29 +69,17 @@ public final class Pacer {
     }
 
     public Pacer(IoBudget ioBudget) {
-        this(
-                Math.clamp(Runtime.getRuntime().availableProcessors() * 3L / 4, 1, 8),
-                ioBudget,
-                BackgroundScheduler::hasSpareTime,
-                InstantSource.system());
+        this(Math.clamp(Runtime.getRuntime().availableProcessors() * 3L / 4, 1, 8), ioBudget, InstantSource.system());
     }
 
     public Pacer(int workerCount) {
-        this(workerCount, BackgroundScheduler::hasSpareTime, InstantSource.system());
+        this(workerCount, IoBudget.UNLIMITED, InstantSource.system());
     }
 
-    Pacer(int workerCount, BooleanSupplier hasSpareTime, InstantSource clock) {
-        this(workerCount, IoBudget.UNLIMITED, hasSpareTime, clock);
-    }
-
-    private Pacer(int workerCount, IoBudget ioBudget, BooleanSupplier hasSpareTime, InstantSource clock) {
+    Pacer(int workerCount, IoBudget ioBudget, InstantSource clock) {
         this.ioBudget = ioBudget;
-        baselinePauses = new BaselinePauses(clock);
-        this.hasSpareTime = hasSpareTime;
         this.workerCount = workerCount;
-        minBudget = Math.max(0.5, workerCount / 8.0);
-        baseBudget = Math.max(minBudget, workerCount / 4.0);
-        budget = baseBudget;
+        baselinePauses = new BaselinePauses(clock);
     }
 
     /** Records the time from the arrival of a write statement to its reply. A sample of the writes is enough. */
@@ -113,7 +105,9 @@ public final class Pacer {
 
     /** Records the duration of a short read. A sample of the reads is enough. */
     public void recordReadLatency(long nanos) {
-        readLatency.recordSample(nanos, System.nanoTime());
+        long nowNanos = System.nanoTime();
+        load.recordRequests(1, nowNanos);
+        readLatency.recordSample(nanos, nowNanos);
     }
 
     /** Records the time from commit to apply of the oldest entry in a batch. */
@@ -121,11 +115,15 @@ public final class Pacer {
         applyLag.recordSample(nanos, System.nanoTime());
     }
 
+    /** Records applied log entries, those of a backlog included. */
+    public void recordAppliedEntries(long entryCount, long nowNanos) {
+        load.recordRequests(entryCount, nowNanos);
+    }
+
     /** Pauses the builds while clients reconnect to a new primary and send their backlog (journal/failover-tail.md). */
     public synchronized void recordEpoch(long epoch, long nowNanos) {
         if (epoch != lastEpoch && lastEpoch > 0 && nowNanos - nextPauseNanos >= 0) {
             workerTime.reserve(PROMOTION_PAUSE_NANOS, nowNanos);
-            pauseEndNanos = nowNanos + PROMOTION_PAUSE_NANOS;
             nextPauseNanos = nowNanos + MIN_PAUSE_INTERVAL_NANOS;
         }
         lastEpoch = epoch;
@@ -134,11 +132,6 @@ public final class Pacer {
     /** Returns the number of worker threads that the node's builds may use. */
     public int getWorkerCount() {
         return workerCount;
-    }
-
-    /** Returns the number of workers that a build keeps while it raises the foreground latencies. */
-    public double getBudgetUnderLoad() {
-        return hasSpareTime.getAsBoolean() ? baseBudget : minBudget;
     }
 
     /** Returns the signal that last reduced the budget, or null if the budget is at its maximum. */
@@ -152,63 +145,58 @@ public final class Pacer {
         return ioBudget;
     }
 
-    synchronized double getBudget() {
-        return budget;
+    /** A node that is almost idle need not approach the maximum in steps, as long as its few requests are fast. */
+    synchronized double getBudget(long nowNanos) {
+        return recoveryNanos > 0 || load.isLoaded(nowNanos) ? loadedBudget : workerCount;
     }
 
-    /** Charges {@code workNanos} of processor time to the budget, and returns the nanoseconds that it must sleep. */
+    /**
+     * Charges {@code workNanos} of processor time to the budget, and returns the nanoseconds for which the work must wait.
+     * A negative value refunds time. A build calls it continually, which keeps its latencies out of the baselines.
+     */
     synchronized long chargeWork(long workNanos, long nowNanos) {
         long pauseNanos = baselinePauses.pollRemainingNanos(nowNanos);
         if (pauseNanos > 0) {
             return pauseNanos;
         }
-
         adjustBudgetIfDue(nowNanos);
-        return workerTime.reserve((long) (workNanos / budget), nowNanos);
-    }
-
-    /**
-     * Returns whether tasks in the idle class, which need no budget, must wait. A build that has them calls it
-     * continually, which keeps its latencies out of the baselines.
-     */
-    synchronized boolean pollPause(long nowNanos) {
-        if (baselinePauses.pollRemainingNanos(nowNanos) > 0) {
-            return true;
-        }
-        adjustBudgetIfDue(nowNanos);
-        return nowNanos - pauseEndNanos < 0;
+        return workerTime.reserve((long) (workNanos / getBudget(nowNanos)), nowNanos);
     }
 
     private void adjustBudgetIfDue(long nowNanos) {
-        if (nowNanos - adjustmentNanos < ADJUSTMENT_INTERVAL_NANOS) {
+        long intervalNanos = nowNanos - adjustmentNanos;
+        if (intervalNanos < ADJUSTMENT_INTERVAL_NANOS) {
             return;
         }
         adjustmentNanos = nowNanos;
+        if (intervalNanos > MAX_RECOVERY_NANOS) {
+            // The load may have changed since the previous build.
+            loadedBudget = MIN_BUDGET;
+            recoveryNanos = 0;
+        }
         localSignals.forEach((name, signal) -> unusedReadings.put(name, signal.takeReading()));
         Map.Entry<String, LatencyReading> worst = Collections.max(
                 unusedReadings.entrySet(),
                 Comparator.comparingDouble(entry -> entry.getValue().excessFraction()));
-        budget = Math.clamp(computeNextBudget(worst.getValue()), minBudget, workerCount);
+        adjustBudget(worst.getValue().excessFraction(), Math.min(intervalNanos, 2 * ADJUSTMENT_INTERVAL_NANOS));
         if (worst.getValue().excessFraction() > TARGET_EXCESS) {
             throttleReason = String.format(
                     Locale.ROOT,
                     "%s(p99>%.1fms)",
                     worst.getKey(),
                     worst.getValue().limitNanos() / 1e6);
-        } else if (budget == workerCount) {
+        } else if (getBudget(nowNanos) == workerCount) {
             throttleReason = null;
         }
         unusedReadings.clear();
     }
 
-    private double computeNextBudget(LatencyReading reading) {
-        double base = hasSpareTime.getAsBoolean() ? baseBudget : minBudget;
-        return Math.max(
-                scaleBudget(reading.excessFraction(), TARGET_EXCESS),
-                Math.min(base, scaleBudget(reading.overloadFraction(), TARGET_OVERLOAD)));
-    }
-
-    private double scaleBudget(double fraction, double targetFraction) {
-        return budget * Math.exp(GAIN * (targetFraction - Math.min(fraction, MAX_COUNTED_EXCESS)));
+    private void adjustBudget(double excessFraction, long intervalNanos) {
+        recoveryNanos = Math.clamp(
+                recoveryNanos + (excessFraction / TARGET_EXCESS - 1) * intervalNanos, 0, (double) MAX_RECOVERY_NANOS);
+        if (recoveryNanos == 0 || excessFraction > TARGET_EXCESS) {
+            double factor = Math.exp(GAIN * (TARGET_EXCESS - Math.min(excessFraction, MAX_COUNTED_EXCESS)));
+            loadedBudget = Math.clamp(factor * loadedBudget, MIN_BUDGET, workerCount);
+        }
     }
 }

@@ -24,6 +24,11 @@ public final class Throttle {
 
     private static final int BYTES_PER_CLOCK_READ = 32 << 10;
     private static final int ENTRY_COST_BYTES = 256;
+    /** A task also waits for the disk, and one in the idle class for a processor. */
+    private static final int NODE_TASKS_PER_PROCESSOR = 2;
+
+    private static final int WORKER_TASKS_PER_PROCESSOR = 5;
+    private static final int AVERAGED_TASK_COUNT = 8;
 
     private record Controls(boolean paused, long maxRowsPerSecond, boolean urgent) {}
 
@@ -45,6 +50,8 @@ public final class Throttle {
     private volatile IoBudget urgentIoBudget = IoBudget.UNLIMITED;
     private volatile FileAccess fileAccess = FileAccess.CACHED;
     private int runningTaskCount;
+    /** The moving average of the processor time that a task uses in the worker process. */
+    private long meanWorkerNanos;
 
     public Throttle(Pacer pacer) {
         this(pacer, System::nanoTime, ThreadUsage::readProcessorNanos);
@@ -65,7 +72,7 @@ public final class Throttle {
         return throttle;
     }
 
-    /** Records whether the build may send its tasks to a process in the idle class, where the budget does not limit them. */
+    /** Records whether the build may send its tasks to a process in the idle class. */
     public void setWorkerUsable(boolean isUsable) {
         canUseWorker = isUsable;
     }
@@ -180,7 +187,7 @@ public final class Throttle {
             return "max_rows_per_second(" + controls.maxRowsPerSecond() + ")";
         }
         String diskReason = getIoBudget().getThrottleReason();
-        return diskReason != null || controls.urgent() || canUseWorker ? diskReason : pacer.getThrottleReason();
+        return diskReason != null || controls.urgent() ? diskReason : pacer.getThrottleReason();
     }
 
     /** Spaces out the deletion of files, unless their space is needed. */
@@ -229,18 +236,39 @@ public final class Throttle {
         if (controls.paused() || isDiskSpaceLow) {
             return false;
         }
-        return controls.urgent()
-                || (canUseWorker ? !pacer.pollPause(nanoClock.getAsLong()) : runningTaskCount <= pacer.getBudget());
+        if (controls.urgent()) {
+            return true;
+        }
+        long nowNanos = nanoClock.getAsLong();
+        return canUseWorker
+                ? pacer.chargeWork(0, nowNanos) == 0
+                        && runningTaskCount <= WORKER_TASKS_PER_PROCESSOR * pacer.getBudget(nowNanos)
+                : runningTaskCount <= Math.min(pacer.getWorkerCount(), NODE_TASKS_PER_PROCESSOR * pacer.getBudget(nowNanos));
     }
 
-    /** Starts a task for which {@link #canStartTask} has returned true. */
+    /**
+     * Starts a task for which {@link #canStartTask} has returned true. The worker process runs a task without a pause, so
+     * its expected time is charged now, which spaces out the starts.
+     */
     public synchronized WorkMeter startAdmittedTask() {
         runningTaskCount++;
-        return new WorkMeter();
+        long prepaidNanos = usesWorker() ? meanWorkerNanos : 0;
+        chargeWorkerTime(prepaidNanos);
+        return new WorkMeter(prepaidNanos);
     }
 
-    private synchronized void finishTask() {
+    private synchronized void finishTask(long prepaidNanos, long workerNanos) {
         runningTaskCount--;
+        if (workerNanos > 0) {
+            meanWorkerNanos += (workerNanos - meanWorkerNanos) / AVERAGED_TASK_COUNT;
+        }
+        chargeWorkerTime(workerNanos - prepaidNanos);
+    }
+
+    private void chargeWorkerTime(long nanos) {
+        if (nanos != 0) {
+            pacer.chargeWork(nanos, nanoClock.getAsLong());
+        }
     }
 
     /** Measures the work of one task and blocks it when it exceeds a limit. Not thread-safe. */
@@ -250,6 +278,17 @@ public final class Throttle {
         private long chargedBlockCount = ThreadUsage.readInputBlockCount();
         private long yieldNanos = sliceStartNanos;
         private int uncheckedBytes;
+        private final long prepaidNanos;
+        private long workerNanos;
+
+        private WorkMeter(long prepaidNanos) {
+            this.prepaidNanos = prepaidNanos;
+        }
+
+        /** Records the processor time that the worker process has used for the task. */
+        public void recordWorkerTime(long nanos) {
+            workerNanos = nanos;
+        }
 
         /** Starts a slice on the calling thread, which must do so first unless it has created the meter. */
         public void restartClock() {
@@ -278,7 +317,7 @@ public final class Throttle {
 
         @Override
         public void close() {
-            finishTask();
+            finishTask(prepaidNanos, workerNanos);
         }
 
         private void checkTime() {

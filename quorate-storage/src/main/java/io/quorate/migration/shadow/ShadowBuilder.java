@@ -1,5 +1,6 @@
 package io.quorate.migration.shadow;
 
+import io.quorate.store.CompactionDeferral;
 import static java.util.Objects.requireNonNull;
 
 import io.quorate.migration.pacing.Pacer;
@@ -360,7 +361,8 @@ public final class ShadowBuilder implements AutoCloseable {
         Attempt resumed = attempt;
         Attempt current = resumed == null ? startAttempt() : resumed;
         Capture capture = current.capture();
-        try (TaskManifest manifest = openManifest(capture.getState());
+        try (CompactionDeferral _ = current.keyspaces().deferCompactions(environment.store(), environment.layout());
+                TaskManifest manifest = openManifest(capture.getState());
                 WorkerPool workers = environment.throttle().createWorkerPool()) {
             CompletableFuture<Boolean> stateFlush = workers.submit(() -> makeStateDurable(capture));
             Recovery recovery = restoreTasks(manifest, capture, environment::callOnApplyThread);

@@ -1,5 +1,6 @@
 package io.quorate.migration.shadow;
 
+import io.quorate.store.CompactionDeferral;
 import io.quorate.migration.shadow.ShadowLayout.Part;
 import io.quorate.store.Keyspace;
 import io.quorate.store.KeyspaceName;
@@ -50,6 +51,18 @@ record ShadowKeyspaces(
                         Stream.of(delta, conflicts),
                         parts.stream().filter(keyspace -> !identicalIndexes.contains(keyspace)))
                 .toList();
+    }
+
+    /**
+     * Spares compactions of the keyspaces that no client reads yet, and of the source's rows if the cut-over drops them.
+     * Filters keep the additional files from most reads of rows, but not from range reads of the source's indexes.
+     */
+    CompactionDeferral deferCompactions(Store store, ShadowLayout layout) {
+        Stream<Keyspace> replaced = layout.rewritesRows() ? Stream.of(source) : Stream.empty();
+        return CompactionDeferral.start(
+                store,
+                source,
+                Stream.concat(replaced, parts.stream().filter(listWritten()::contains)).toList());
     }
 
     @Override

@@ -55,7 +55,8 @@ final class WorkerTaskRunner implements TaskRunner {
             }
 
             @Override
-            public TaskResult decodeResult(byte[] result) {
+            public TaskResult acceptResult(byte[] result, long processorNanos) {
+meter.recordWorkerTime(processorNanos);
                 return TaskResult.decode(task.getInput().task().number(), result, buildDirectory);
             }
 

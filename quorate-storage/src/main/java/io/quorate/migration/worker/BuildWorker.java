@@ -60,7 +60,8 @@ public final class BuildWorker implements AutoCloseable {
         /** Returns true once the task must not wait for the worker any longer. */
         boolean isWithdrawn();
 
-        T decodeResult(byte[] result);
+        /** {@code processorNanos} is the time that the worker has used for {@code result}. */
+        T acceptResult(byte[] result, long processorNanos);
 
         T runInNode() throws IOException;
     }
@@ -70,7 +71,7 @@ public final class BuildWorker implements AutoCloseable {
             boolean isRunning, long workerTaskCount, long nodeTaskCount, long failureCount, long processorNanos) {}
 
     /** {@code result} completes empty if the node must run the task. */
-    private record OpenTask(RunTask request, CompletableFuture<Optional<byte[]>> result) {}
+    private record OpenTask(RunTask request, CompletableFuture<Optional<TaskDone>> result) {}
 
     private final WorkerSettings settings;
     private final IoBudget ioBudget;
@@ -80,7 +81,7 @@ public final class BuildWorker implements AutoCloseable {
     private final Map<Long, OpenTask> openTasks = new HashMap<>();
     private final PeriodicTask ticker;
     private @Nullable WorkerProcess process;
-    private byte @Nullable [] receivedResult;
+    private @Nullable TaskDone receivedResult;
     private boolean isClosed;
     private long lastTaskId;
     private long workerTaskCount;
@@ -119,9 +120,9 @@ public final class BuildWorker implements AutoCloseable {
         OpenTask open = addTask(taskId -> new RunTask(taskId, job, input, outputs.resolveDirectory(taskId)));
         long taskId = open.request().taskId();
         try {
-            Optional<byte[]> result = awaitResult(open, task::isWithdrawn);
+            Optional<TaskDone> result = awaitResult(open, task::isWithdrawn);
             return result.isPresent() && outputs.tryMoveFiles(taskId, task.getOutputDirectory())
-                    ? task.decodeResult(result.get())
+                    ? task.acceptResult(result.get().result(), result.get().processorNanos())
                     : task.runInNode();
         } finally {
             closeTask(taskId, ThreadUsage.readProcessorNanos() - startNanos);
@@ -152,7 +153,7 @@ public final class BuildWorker implements AutoCloseable {
         return task;
     }
 
-    private Optional<byte[]> awaitResult(OpenTask task, BooleanSupplier isWithdrawn) {
+    private Optional<TaskDone> awaitResult(OpenTask task, BooleanSupplier isWithdrawn) {
         while (true) {
             try {
                 return task.result().get(WITHDRAWAL_POLL_MILLIS, TimeUnit.MILLISECONDS);
@@ -230,9 +231,9 @@ public final class BuildWorker implements AutoCloseable {
             synchronized (BuildWorker.this) {
                 switch (message) {
                     case Hello _ -> handleInput(new TaskDispatcher.WorkerReady());
-                    case TaskDone(long taskId, byte[] result, long taskNanos) -> {
-                        receivedResult = result;
-                        handleInput(new TaskDispatcher.WorkerAnswered(taskId, true, taskNanos));
+                    case TaskDone done -> {
+                        receivedResult = done;
+                        handleInput(new TaskDispatcher.WorkerAnswered(done.taskId(), true, done.processorNanos()));
                         receivedResult = null;
                     }
                     case TaskFailed(long taskId, String error) -> {

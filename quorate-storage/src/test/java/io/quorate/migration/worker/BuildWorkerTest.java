@@ -100,7 +100,7 @@ class BuildWorkerTest {
         }
 
         @Override
-        public String decodeResult(byte[] result) {
+        public String acceptResult(byte[] result, long processorNanos) {
             return new String(result, UTF_8);
         }
 
