@@ -75,7 +75,7 @@ public final class IoScheduler implements IoBudget {
         reservedBytes += weightedBytes;
         long nowNanos = nanoClock.getAsLong();
         long delayNanos = Math.max(nextRequestNanos - nowNanos, -BURST_NANOS);
-        nextRequestNanos = nowNanos + delayNanos + (long) (weightedBytes / bytesPerSecond * SECONDS.toNanos(1));
+        nextRequestNanos = nowNanos + delayNanos + (long) (weightedBytes / Math.min((double) Probe.IO, bytesPerSecond) * SECONDS.toNanos(1));
         return Math.max(0, delayNanos);
     }
 

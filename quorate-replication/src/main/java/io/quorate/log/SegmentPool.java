@@ -110,7 +110,7 @@ final class SegmentPool implements AutoCloseable {
         }
         Path path = generatePath();
         try (FileChannel channel = openNewFile(path)) {
-            if (!areSyncsLarge || !FileAllocation.tryAllocate(path, segmentBytes)) {
+            if (!(areSyncsLarge || Boolean.getBoolean("x.alloc")) || !FileAllocation.tryAllocate(path, segmentBytes)) {
                 writeZeros(channel, durationNanos);
             }
             channel.force(true);

@@ -93,6 +93,10 @@ public final class LocalBuilds implements AutoCloseable {
             Path directory,
             Runnable changeListener) {
         this.worker = worker;
+        if (pacer.getWorkerCount() > 1) {
+            io.quorate.platform.Probe.store = store;
+            io.quorate.platform.Probe.hasMigration = () -> !listReports().isEmpty();
+        }
         this.store = store;
         this.applyExecutor = applyExecutor;
         this.pacer = pacer;

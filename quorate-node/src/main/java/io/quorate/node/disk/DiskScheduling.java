@@ -37,6 +37,12 @@ public final class DiskScheduling implements AutoCloseable {
         writeRateControl = new WriteRateControl(store);
     }
 
+    public static DiskScheduling startTask(IoScheduler scheduler, MemoryProfile profile, PrometheusRegistry registry) {
+        DiskScheduling result = new DiskScheduling(scheduler, (Store) io.quorate.platform.Probe.store, io.quorate.platform.Probe.hasMigration);
+        result.start(profile, registry);
+        return result;
+    }
+
     public void start(MemoryProfile profile, PrometheusRegistry registry) {
         registerGauge(
                 registry,

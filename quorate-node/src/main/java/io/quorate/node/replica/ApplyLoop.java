@@ -316,7 +316,7 @@ public final class ApplyLoop implements ApplyExecutor, ApplyQueue, AutoCloseable
     private long applyDueBatches() {
         long startNanos = System.nanoTime();
         // Set before the other field is read, so that setDeferralAllowed either is seen or wakes this thread.
-        deferring = startNanos - deferralEndNanos < 0 && startNanos - lastTaskNanos >= RECENT_TASK_NANOS;
+        deferring = startNanos - deferralEndNanos < 0 && (io.quorate.platform.Probe.DEFER || startNanos - lastTaskNanos >= RECENT_TASK_NANOS);
         if (deferring && deferralAllowed) {
             return deferralEndNanos - startNanos;
         }
