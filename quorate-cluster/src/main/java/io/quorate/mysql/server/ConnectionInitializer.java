@@ -4,10 +4,12 @@ import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
 import io.netty.channel.RecvByteBufAllocator;
 import io.netty.handler.ssl.SslContext;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
@@ -30,6 +32,7 @@ public final class ConnectionInitializer extends ChannelInitializer<Channel> {
     private final Settings settings;
     private final AtomicInteger connectionCounter;
     private final Set<Integer> openConnectionIds = ConcurrentHashMap.newKeySet();
+    private final Map<EventLoop, LoginQueue> loginQueues = new ConcurrentHashMap<>();
 
     public ConnectionInitializer(Settings settings) {
         this.settings = settings;
@@ -47,12 +50,13 @@ public final class ConnectionInitializer extends ChannelInitializer<Channel> {
         InetAddress clientAddress = ((InetSocketAddress) channel.remoteAddress()).getAddress();
         channel.config().setRecvByteBufAllocator(createReceiveBufferAllocator());
         channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+        LoginQueue loginQueue = loginQueues.computeIfAbsent(channel.eventLoop(), LoginQueue::new);
         channel.pipeline()
                 .addLast(new ClientConnection(
                         channel,
                         "id=" + connectionId + ", client=" + clientAddress,
                         settings.limits(),
-                        connection -> new Handshake(connection, clientAddress, connectionId, settings)));
+                        connection -> new Handshake(connection, clientAddress, connectionId, settings, loginQueue)));
     }
 
     /** Netty reads again whenever it has filled a buffer, so buffers stay larger than a typical message. */

@@ -35,6 +35,11 @@ public final class Handshake implements CommandHandler {
     private final Greeting greeting;
     private final ConnectionInitializer.Settings settings;
 
+    /** Null once this connection has left it, after which the connection may move to another event loop. */
+    private @Nullable LoginQueue loginQueue;
+
+    private final LoginQueue.Entry queueEntry = this::sendGreeting;
+    private boolean isGreetingSent;
     private @Nullable Future<?> loginTimeout;
     private @Nullable LoginRequest request;
     private @Nullable PasswordExchange exchange;
@@ -44,7 +49,9 @@ public final class Handshake implements CommandHandler {
             ClientConnection connection,
             InetAddress clientAddress,
             int connectionId,
-            ConnectionInitializer.Settings settings) {
+            ConnectionInitializer.Settings settings,
+            LoginQueue loginQueue) {
+        this.loginQueue = loginQueue;
         this.connection = connection;
         this.clientAddress = clientAddress;
         this.settings = settings;
@@ -65,6 +72,7 @@ public final class Handshake implements CommandHandler {
     /** Completes the login; see {@link PasswordProof#signCertificate}. */
     public void acceptLogin(String certificateSignature) {
         requireNonNull(loginTimeout).cancel(false);
+        leaveLoginQueue();
         connection.setLargePacketsAllowed(true);
         connection.finishCommand(connection.encodeReply(
                 out -> Responses.writeOk(out, Responses.Status.INITIAL, 0, 0, certificateSignature)));
@@ -73,14 +81,14 @@ public final class Handshake implements CommandHandler {
     @Override
     public void start() {
         applyLoginLimits();
-        PacketWriter out = new PacketWriter();
-        greeting.write(out);
-        connection.finishCommand(out.drainBytes());
+        requireNonNull(loginQueue).addEntry(queueEntry);
     }
 
     @Override
     public void handleCommand(Packet packet) {
         if (request == null) {
+            // A health check may send its response without waiting for the greeting.
+            sendGreeting();
             handleHandshakeResponse(packet);
         } else if (session == null) {
             connection.continueCommand(requireNonNull(exchange).handleResponse(packet.payload()), this::runStep);
@@ -99,7 +107,24 @@ public final class Handshake implements CommandHandler {
     @Override
     public void close() {
         requireNonNull(loginTimeout).cancel(false);
+        leaveLoginQueue();
         closeSession();
+    }
+
+    private void sendGreeting() {
+        if (!isGreetingSent) {
+            isGreetingSent = true;
+            PacketWriter out = new PacketWriter();
+            greeting.write(out);
+            var _ = connection.sendPackets(out.drainBytes());
+        }
+    }
+
+    private void leaveLoginQueue() {
+        if (loginQueue != null) {
+            loginQueue.removeEntry(queueEntry);
+            loginQueue = null;
+        }
     }
 
     private void applyLoginLimits() {

@@ -3,6 +3,7 @@ package io.quorate.mysql.server;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.EventLoop;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.ssl.SslContext;
 import io.quorate.base.SqlException;
@@ -13,6 +14,7 @@ import io.quorate.mysql.TestPackets;
 import io.quorate.mysql.auth.Greeting;
 import io.quorate.mysql.auth.LoginRequest;
 import java.net.InetAddress;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** The client's end of a {@link ClientConnection} that has no socket and runs on the calling thread. */
@@ -20,13 +22,23 @@ public final class EmbeddedClient {
     private final EmbeddedChannel channel = new EmbeddedChannel();
 
     public EmbeddedClient(InetAddress address, ListenerLimits limits, LoginHandler loginHandler) {
+        this(address, limits, loginHandler, LoginQueue::new);
+    }
+
+    /** {@code queueFactory} receives this client's event loop. */
+    EmbeddedClient(
+            InetAddress address,
+            ListenerLimits limits,
+            LoginHandler loginHandler,
+            Function<EventLoop, LoginQueue> queueFactory) {
+        LoginQueue queue = queueFactory.apply(channel.eventLoop());
         Supplier<SslContext> noTls = () -> {
             throw SqlException.unsupported("TLS");
         };
         ConnectionInitializer.Settings settings = new ConnectionInitializer.Settings(0, limits, noTls, loginHandler);
         channel.pipeline()
                 .addLast(new ClientConnection(
-                        channel, "test", limits, connection -> new Handshake(connection, address, 1, settings)))
+                        channel, "test", limits, connection -> new Handshake(connection, address, 1, settings, queue)))
                 .fireChannelActive();
     }
 

@@ -1,0 +1,97 @@
+package io.quorate.mysql.server;
+
+import static io.quorate.mysql.server.LoginQueue.MAX_RUNNING_COUNT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.quorate.mysql.Packet;
+import io.quorate.mysql.PacketWriter;
+import io.quorate.mysql.Responses;
+import io.quorate.mysql.auth.Greeting;
+import io.quorate.mysql.auth.LoginRequest;
+import java.net.InetAddress;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class LoginQueueTest {
+    private final EmbeddedChannel clock = new EmbeddedChannel();
+    private final LoginQueue queue = new LoginQueue(clock.eventLoop());
+    private final ListenerLimits limits = new ListenerLimits(1000, 100_000);
+    private List<EmbeddedClient> runningClients;
+
+    @BeforeEach
+    void fillSlots() {
+        clock.freezeTime();
+        runningClients = connectClients(MAX_RUNNING_COUNT);
+    }
+
+    @Test
+    void eachCompletedLoginAdmitsTheOldestWaitingClient() {
+        List<EmbeddedClient> waiting = connectClients(2);
+        assertThat(countGreetings(waiting)).isZero();
+
+        assertThat(runningClients.getLast().sendLogin("user", "password", "").getType())
+                .isEqualTo(Responses.OK);
+
+        assertThat(waiting.getLast().pollPacket()).isNull();
+        assertThat(waiting.getFirst().sendLogin("user", "password", "").getType())
+                .isEqualTo(Responses.OK);
+        assertThat(waiting.getLast().pollPacket()).isNotNull();
+    }
+
+    @Test
+    void closedConnectionsTakeNoSlot() {
+        List<EmbeddedClient> waiting = connectClients(3);
+
+        waiting.get(0).getChannel().finishAndReleaseAll();
+        runningClients.getFirst().getChannel().finishAndReleaseAll();
+
+        assertThat(waiting.get(1).pollPacket()).isNotNull();
+        assertThat(waiting.get(2).pollPacket()).isNull();
+    }
+
+    @Test
+    void silentClientsDelayOthersOnlyUntilTheTimeoutAndMayStillLogIn() {
+        List<EmbeddedClient> waiting = connectClients(MAX_RUNNING_COUNT + 1);
+
+        clock.advanceTimeBy(LoginQueue.SLOT_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+        clock.runScheduledPendingTasks();
+
+        assertThat(countGreetings(waiting)).isEqualTo(MAX_RUNNING_COUNT);
+        assertThat(runningClients.getFirst().sendLogin("user", "password", "").getType())
+                .isEqualTo(Responses.OK);
+        assertThat(waiting.getLast().pollPacket()).isNull();
+    }
+
+    @Test
+    void clientThatSendsFirstGetsOneGreetingBeforeTheReply() {
+        EmbeddedClient client = connectClients(1).getFirst();
+        PacketWriter out = new PacketWriter();
+        LoginRequest.create(Greeting.create(1), "user", "password", "").writeHandshakeResponse(out.setSequenceId(1));
+
+        client.sendBytes(out.drainBytes());
+        runningClients.getFirst().getChannel().finishAndReleaseAll();
+
+        Packet greeting = client.pollPacket();
+        assertThat(Greeting.read(greeting).connectionId()).isOne();
+        assertThat(client.pollPacket().nextSequenceId()).isEqualTo(3);
+        assertThat(client.pollPacket()).isNull();
+    }
+
+    private List<EmbeddedClient> connectClients(int count) {
+        return Stream.generate(() -> new EmbeddedClient(
+                        InetAddress.getLoopbackAddress(),
+                        limits,
+                        (handshake, _, _) -> handshake.acceptLogin(""),
+                        _ -> queue))
+                .limit(count)
+                .toList();
+    }
+
+    private static long countGreetings(List<EmbeddedClient> clients) {
+        return clients.stream().filter(client -> client.pollPacket() != null).count();
+    }
+}
