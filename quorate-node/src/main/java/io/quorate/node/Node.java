@@ -314,7 +314,7 @@ public final class Node implements AutoCloseable {
         if (options.memoryProfile() == MemoryProfile.STANDARD) {
             warmUp = resources.register(new WarmUpTask(
                     options.getDataDirectory().getWarmUpDirectory(),
-                    migrations.hasUnfinishedMigration(),
+                    migrations::hasUnfinishedMigration,
                     traffic::isBusy));
             boolean isRestart = storage.getLogFiles().getRecoveredState().lastIndex() > 0;
             cacheWarmUp = Deadline.after(isRestart ? CACHE_WARM_UP_TIME : Duration.ZERO);

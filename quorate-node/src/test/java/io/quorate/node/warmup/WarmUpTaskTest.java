@@ -1,0 +1,21 @@
+package io.quorate.node.warmup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class WarmUpTaskTest {
+    private Duration elapsed = Duration.ZERO;
+
+    @ParameterizedTest
+    @CsvSource({"0, 0", "20, 25", "3600, 80"})
+    void waitsForTheEndOfAMigrationUpToALimit(long migrationSeconds, long expectedSeconds) throws InterruptedException {
+        boolean hasWaited = WarmUpTask.waitForMigration(
+                () -> elapsed.toSeconds() < migrationSeconds, duration -> elapsed = elapsed.plus(duration));
+
+        assertThat(elapsed).hasSeconds(expectedSeconds);
+        assertThat(hasWaited).isEqualTo(migrationSeconds > 0);
+    }
+}
