@@ -17,7 +17,7 @@ public record NodeMemory(long budgetBytes, long baseBytes) {
     private static final long FULL_HEAP_BYTES = 1L << 30;
 
     private static final long MAX_HEAP_BYTES = 4L << 30;
-    private static final int LARGE_BUDGET_BYTES_PER_HEAP_BYTE = 32;
+    private static final int LARGE_BUDGET_BYTES_PER_HEAP_BYTE = 8;
 
     /** Compiled code, class data, thread stacks, the collector's tables and network buffers. */
     private static final long JVM_OVERHEAD_BYTES = 320L << 20;
@@ -68,6 +68,19 @@ public record NodeMemory(long budgetBytes, long baseBytes) {
         return Math.min(
                 baseBytes / 2,
                 Math.clamp(budgetBytes / LARGE_BUDGET_BYTES_PER_HEAP_BYTE, FULL_HEAP_BYTES, MAX_HEAP_BYTES));
+    }
+
+    /**
+     * A collection pauses a node for about the same time at any size of the young generation, so a larger one makes the
+     * pauses rarer. With a bare majority, each pause of any node delays all writes (journal/collection-pauses.md).
+     */
+    public long getYoungGenerationBytes() {
+        return getHeapBytes() * 5 / 16;
+    }
+
+    /** The JVM touches all of this when it starts, so it has no more room for old objects than a heap of 1 GiB has. */
+    public long getInitialHeapBytes() {
+        return getYoungGenerationBytes() + Math.min(getHeapBytes(), FULL_HEAP_BYTES) * 5 / 16;
     }
 
     /** Returns the part for the worker process, which exists only during the build of a large table. */

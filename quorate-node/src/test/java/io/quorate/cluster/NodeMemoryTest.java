@@ -18,7 +18,15 @@ class NodeMemoryTest {
     Path directory;
 
     @ParameterizedTest
-    @CsvSource({"1024, 1024, 512", "2048, 1536, 768", "4096, 2048, 1024", "32768, 16384, 1024", "262144, 131072, 4096"})
+    @CsvSource({
+        "1024, 1024, 512",
+        "2048, 1536, 768",
+        "4096, 2048, 1024",
+        "8192, 4096, 1024",
+        "16384, 8192, 2048",
+        "32768, 16384, 4096",
+        "262144, 131072, 4096"
+    })
     void dividesAShareOfTheMachine(long shareMib, long expectedBaseMib, long expectedHeapMib) {
         NodeMemory memory = NodeMemory.forShare(shareMib << 20);
         StoreOptions store = StoreOptions.forMemory(memory.getStoreBytes());
@@ -32,6 +40,15 @@ class NodeMemoryTest {
                         + store.writeBufferBytes()
                         + store.keyFilterBytes())
                 .isBetween(memory.baseBytes() * 6 / 10, memory.baseBytes() * 8 / 10);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1024, 160, 320", "2048, 320, 640", "16384, 640, 960", "262144, 1280, 1600"})
+    void onlyTheYoungGenerationEnlargesTheInitialHeap(long budgetMib, long expectedYoungMib, long expectedInitialMib) {
+        NodeMemory memory = new NodeMemory(budgetMib << 20);
+
+        assertThat(memory.getYoungGenerationBytes() >> 20).isEqualTo(expectedYoungMib);
+        assertThat(memory.getInitialHeapBytes() >> 20).isEqualTo(expectedInitialMib);
     }
 
     @Test

@@ -33,8 +33,7 @@ public final class JvmOptions {
             List.of("-XX:InlineSmallCode=800", "-XX:LoopOptsCount=5", "-XX:LoopMaxUnroll=1", "-XX:-LoopUnswitching");
 
     /**
-     * The kernel closes a killed process's sockets only after it has freed its memory, so huge pages shorten a failover
-     * by more than 100 ms. journal/commit-path.md has the measurements behind the options of nodes.
+     * journal/commit-path.md has the measurements behind these options.
      */
     private static final List<String> STANDARD_NODE = List.of(
             "-XX:+UseG1GC",
@@ -139,11 +138,10 @@ public final class JvmOptions {
     }
 
     private static List<String> listStandardNodeOptions(NodeMemory memory) {
-        long heapMib = memory.getHeapBytes() >> 20;
         List<String> options = new ArrayList<>(STANDARD_NODE);
         options.addAll(QUICK_COMPILATION);
         options.addAll(
-                List.of("-Xmx" + heapMib + "m", "-Xms" + heapMib * 5 / 8 + "m", "-Xmn" + heapMib * 5 / 16 + "m"));
+                List.of("-Xmx" + (memory.getHeapBytes() >> 20) + "m", "-Xms" + (memory.getInitialHeapBytes() >> 20) + "m", "-Xmn" + (memory.getYoungGenerationBytes() >> 20) + "m"));
         return options;
     }
 
