@@ -87,8 +87,13 @@ public final class JvmOptions {
             "-XX:ActiveProcessorCount=2",
             "-XX:TrimNativeHeapInterval=5000");
 
-    private static final List<String> ROUTER =
-            List.of("-XX:+UseSerialGC", "-Xms192m", "-Xmx1g", "-Xmn96m", "-XX:MaxTenuringThreshold=2");
+    /**
+     * A failover takes branches that have never run, and would discard the router's compiled code while it holds a backlog.
+     * Its time is mostly the kernel's, so it loses little without that speculation (journal/failover-tail.md).
+     */
+    private static final List<String> ROUTER = List.of(
+            "-XX:+UseSerialGC", "-Xms192m", "-Xmx1g", "-Xmn96m", "-XX:MaxTenuringThreshold=2",
+            "-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0", "-XX:TypeProfileLevel=0", "-XX:-ProfileExceptionHandlers");
 
     private static final List<String> COORDINATOR =
             List.of("-XX:+UseSerialGC", "-Xms32m", "-Xmx512m", "-XX:TieredStopAtLevel=1");
