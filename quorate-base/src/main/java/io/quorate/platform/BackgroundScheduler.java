@@ -108,8 +108,19 @@ public final class BackgroundScheduler {
         }
     }
 
-    /** Must be called every {@link #ADJUSTMENT_INTERVAL}. Does nothing if the process was started with a nice value. */
+    /** Like {@link #adjustThreads(boolean)}, for a process that always needs its optimized code soon. */
     public void adjustThreads() {
+        adjustThreads(true);
+    }
+
+    /**
+     * Must be called every {@link #ADJUSTMENT_INTERVAL}. Does nothing if the process was started with a nice value.
+     *
+     * @param isOptimizationUrgent false to move the optimizing compiler to the idle class while there is spare time. It
+     *     then delays no request, but takes about twice as long (journal/restart-cost.md)
+     */
+    public void adjustThreads(boolean isOptimizationUrgent) {
+        classifier.setOptimizationUrgent(isOptimizationUrgent);
         isAdjusting = true;
         if (hasOperatorPriority) {
             return;

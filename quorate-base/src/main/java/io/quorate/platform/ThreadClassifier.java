@@ -37,6 +37,7 @@ final class ThreadClassifier {
     private final ProcessorFloor compactionFloor;
     private final ProcessorFloor workerFloor;
     private final Map<Long, ThreadState> statesById = new HashMap<>();
+    private SchedulingClass lowCompilerClass = SchedulingClass.BATCH;
 
     /** {@code canRaisePriority} is whether a thread may return to nice 0. */
     ThreadClassifier(ProcessThreads threads, int processorCount, boolean canRaisePriority) {
@@ -44,6 +45,11 @@ final class ThreadClassifier {
         this.canRaisePriority = canRaisePriority;
         compactionFloor = new ProcessorFloor(Math.min(processorCount / 4.0, 2), COMPACTION_DEFICIT);
         workerFloor = new ProcessorFloor(Math.min(processorCount / 10.0, 1), WORKER_DEFICIT);
+    }
+
+    /** See {@link BackgroundScheduler#adjustThreads(boolean)}. */
+    void setOptimizationUrgent(boolean isUrgent) {
+        lowCompilerClass = isUrgent ? SchedulingClass.BATCH : SchedulingClass.IDLE;
     }
 
     /** {@code intervalNanos} is the time since the previous call. */
@@ -101,7 +107,8 @@ final class ThreadClassifier {
             case KEY_SCANNER_NAME, "warm-up" -> SchedulingClass.BATCH;
             case COMPACTION_NAME ->
                 applyFloor(compactionFloor, canLowerPriority ? SchedulingClass.IDLE : SchedulingClass.BULK);
-            case "rocksdb:high", "C2 CompilerThre" -> canLowerPriority ? SchedulingClass.BATCH : SchedulingClass.BULK;
+            case "rocksdb:high" -> canLowerPriority ? SchedulingClass.BATCH : SchedulingClass.BULK;
+            case "C2 CompilerThre" -> canLowerPriority ? lowCompilerClass : SchedulingClass.BULK;
             case "apply", "apply-writer", "store-maintenan", "log-reader", "C1 CompilerThre", HANDSHAKE_NAME ->
                 SchedulingClass.BULK;
             default -> SchedulingClass.NORMAL;

@@ -77,6 +77,18 @@ class ThreadClassifierTest {
         assertThat(threads).allMatch(thread -> thread.schedulingClass == expectedClass);
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, false, IDLE", "true, true, BATCH", "false, false, BULK", "false, true, BULK"})
+    void optimizingCompilerIsIdleOnlyWithSpareTimeAndNoUrgency(
+            boolean isSpareTimeReported, boolean isUrgent, SchedulingClass expectedClass) throws IOException {
+        hasSpareTime = isSpareTimeReported;
+        classifier.setOptimizationUrgent(isUrgent);
+        startThreads("C2 CompilerThre", 1);
+        simulateSeconds(1);
+
+        assertThat(threads.getFirst().schedulingClass).isEqualTo(expectedClass);
+    }
+
     @Test
     void keepsShortBurstsOfCompactionsInIdleClass() throws IOException {
         hasSpareTime = true;

@@ -69,6 +69,8 @@ import io.quorate.platform.ReadDepthLimit;
 import io.quorate.replication.MalformedDataException;
 import io.quorate.replication.NodeId;
 import io.quorate.replication.OperationResult;
+import io.quorate.replication.Role;
+import io.quorate.replication.RoleState;
 import io.quorate.sql.api.DdlService;
 import io.quorate.sql.session.SqlEngine;
 import io.quorate.store.KeyspaceMover;
@@ -98,6 +100,7 @@ public final class Node implements AutoCloseable {
     private static final Duration SWITCHOVER_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration KEYSPACE_MOVE_INTERVAL = Duration.ofSeconds(2);
     private static final Duration CACHE_WARM_UP_TIME = Duration.ofMinutes(2);
+    private static final Duration PROMOTION_BACKLOG_TIME = Duration.ofSeconds(2);
     private static final int FAILURE_EXIT_CODE = 1;
 
     private final CompletableFuture<SqlEngine> createdEngine = new CompletableFuture<>();
@@ -129,15 +132,17 @@ public final class Node implements AutoCloseable {
     private final HealthMonitor health;
     private final ArchiveService archive;
     private volatile @Nullable WarmUpTask warmUp;
+    private volatile Deadline promotionBacklog = Deadline.after(Duration.ZERO);
     private volatile Deadline cacheWarmUp = Deadline.after(Duration.ZERO);
 
     private Node(NodeOptions options) throws IOException {
         this.options = options;
         if (options.memoryProfile() == MemoryProfile.STANDARD) {
+            BackgroundScheduler scheduler = new BackgroundScheduler();
             resources.register(PeriodicTask.start(
                     "schedule threads",
                     BackgroundScheduler.ADJUSTMENT_INTERVAL,
-                    new BackgroundScheduler()::adjustThreads));
+                    () -> scheduler.adjustThreads(!promotionBacklog.isExpired())));
         }
 
         drainMarker = new DrainMarker(options.config().dataDirectory());
@@ -319,8 +324,13 @@ public final class Node implements AutoCloseable {
             boolean isRestart = storage.getLogFiles().getRecoveredState().lastIndex() > 0;
             cacheWarmUp = Deadline.after(isRestart ? CACHE_WARM_UP_TIME : Duration.ZERO);
             Replica replica = driver.getReplica();
-            replica.addStateListener(
-                    () -> pacer.recordEpoch(replica.getRoleState().epoch(), System.nanoTime()));
+            replica.addStateListener(() -> {
+                RoleState state = replica.getRoleState();
+                pacer.recordEpoch(state.epoch(), System.nanoTime());
+                if (state.role() == Role.STARTING) {
+                    promotionBacklog = Deadline.after(PROMOTION_BACKLOG_TIME);
+                }
+            });
         }
     }
 
