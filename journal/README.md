@@ -49,6 +49,7 @@ Each file records one design decision: the problem, the options with their figur
 - [DDL on the source during an import](import-ddl.md)
 - [Waits and retries of an import](import-waits.md)
 - [Import from a running MySQL server](import.md)
+- [Foreign keys](foreign-keys.md)
 - [Joins and subqueries](joins.md)
 - [Applying an entry of any size](large-entries.md)
 - [Tables larger than memory](large-tables.md)
@@ -64,6 +65,7 @@ Each file records one design decision: the problem, the options with their figur
 - [Migration control and the cut-over](migration-control.md)
 - [Modules](modules.md)
 - [Overload](overload.md)
+- [Admission control](admission-control.md)
 - [Writing a backlog with several threads](parallel-apply.md)
 - [MySQL, gh-ost and etcd on the same machine](peers.md)
 - [A recovered or restored group waits for a majority](pending-members.md)
@@ -88,6 +90,8 @@ Each file records one design decision: the problem, the options with their figur
 - [The shadow table build](shadow-build.md)
 - [Every node builds everything, or nodes share the scan](shared-build.md)
 - [Making the simulator find bugs](simulation.md)
+- [Reads leave a congested replica](read-balancing.md)
+- [Slow primaries and slow replicas](slow-nodes.md)
 - [The small profile: false promotions, memory and idle CPU](small-profile.md)
 - [Why the rounds of a long `bench faults` run slowed](soak-slowdown.md)
 - [SQL execution](sql-execution.md)
@@ -107,3 +111,4 @@ Each file records one design decision: the problem, the options with their figur
 - [The unique-key filter beyond 125 million keys](unique-key-filter.md)
 - [Where a write waits](write-phases.md)
 - [Verifying the writes that follow a read-back](write-verification.md)
+- [Seconds without writes after the loss of a zone](zone-loss.md)

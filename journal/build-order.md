@@ -21,7 +21,7 @@ can only make them end together.
 ## Decisions
 
 **A failover promotes the most advanced build.** A primary builds slowest, so this evens out the ends. In runs C and F the new primary was
-the node with the lowest id, and was ready 22 and 34 s after two replicas.
+the eligible node with the lowest id, and two replicas were ready 34 s before it in F, and three 22 s before it in C.
 
 - The progress only breaks ties between nodes with the same readiness, log and backlog. A ready node with a shorter log would first copy the tail, and fence a second epoch.
 - A node freezes the value while it probes. Two probers could otherwise see different values and nominate two nodes.
@@ -48,6 +48,18 @@ The order needs no replicated state, unlike in the plan: only the primary acts o
 `replicas_first` weakens P4 where the replicas are a bare majority: if one of them dies late, the primary begins from nothing.
 
 A primary that postpones only its merge phase was not built. Without a switchover it must run that phase under the same load later.
+
+## Measured
+
+One run each, so they show no difference in rate. The first two had 3 million rows, peak load and faults on one quiet machine, with experimental pacing and compiler options.
+
+| | Rows/s | Write p99 before → during, ms | Apply lag p99, ms | |
+|---|---|---|---|---|
+| `all_nodes` | 124,000 | 10.1 → 14.2 | 11 | The two restarted nodes were ready 3 to 4 s after the others. |
+| `replicas_first` | 128,000 | 11.5 → 34 | 11 | The disk was throttled, which explains the latency. |
+| `replicas_first`; 1.1 million rows, a tenth of the writes, no faults, a **loaded machine** | 150,000 | p99.9 of 1,459 | | The switchover took 51 ms, and 600 clients reconnected. The former primary had the new layout 1.4 s after the others. |
+
+`early_switchover` ran only in the simulator. No order was compared on separate machines.
 
 ## Tests
 

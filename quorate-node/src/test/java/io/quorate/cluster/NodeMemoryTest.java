@@ -18,7 +18,15 @@ class NodeMemoryTest {
     Path directory;
 
     @ParameterizedTest
-    @CsvSource({"1024, 1024, 512", "2048, 1536, 768", "4096, 2048, 1024", "8192, 4096, 1024", "16384, 8192, 2048", "32768, 16384, 4096", "262144, 131072, 4096"})
+    @CsvSource({
+        "1024, 1024, 512",
+        "2048, 1536, 768",
+        "4096, 2048, 1024",
+        "8192, 4096, 1024",
+        "16384, 8192, 2048",
+        "32768, 16384, 4096",
+        "262144, 131072, 4096"
+    })
     void dividesAShareOfTheMachine(long shareMib, long expectedBaseMib, long expectedHeapMib) {
         NodeMemory memory = NodeMemory.forShare(shareMib << 20);
         StoreOptions store = StoreOptions.forMemory(memory.getStoreBytes());
