@@ -45,7 +45,10 @@ public sealed interface Message {
             NodeReport report)
             implements Message {}
 
-    /** Asks whether the recipient has lost the primary. Changes no epoch. */
+    /**
+     * Asks whether the recipient has lost the primary. Changes no epoch. With the token of a {@link Fence}, it also tells the
+     * candidate that the sender's promise awaits its fsync.
+     */
     record Probe(long token) implements Message {}
 
     /** Answers a probe. {@code primaryLost} is false while the sender has a primary or takes part in a promotion. */

@@ -1,5 +1,6 @@
 package io.quorate.replication.protocol;
 
+import io.quorate.replication.message.Message.Probe;
 import io.quorate.replication.LogPosition;
 import io.quorate.replication.NodeId;
 import io.quorate.replication.Role;
@@ -52,10 +53,21 @@ final class CandidateRole implements RoleHandler {
     public RoleHandler onMessage(NodeId sender, Envelope envelope) {
         switch (envelope.message()) {
             case FenceReply reply when reply.token() == token -> onFenceReply(sender, reply);
+            case Probe probe when probe.token() == token -> extendDeadline();
             case TailReply reply when reply.token() == token -> onTailReply(sender, reply);
             default -> {}
         }
         return this;
+    }
+
+    /**
+     * Waits for a promise that only lacks its fsync. Another candidacy would need a new fsync behind that one, and a
+     * bare majority has no other voter (journal/zone-loss.md).
+     */
+    private void extendDeadline() {
+        if (rejections.isEmpty()) {
+            deadlineMillis = Math.max(deadlineMillis, node.nowMillis + node.getFenceTimeoutMillis());
+        }
     }
 
     private void onFenceReply(NodeId sender, FenceReply reply) {
@@ -103,6 +115,9 @@ final class CandidateRole implements RoleHandler {
             if (tailSource == null && promised.isSufficient()) {
                 requestTail(promised.findMostReceived());
             }
+        }
+        if (node.isSyncInProgress(syncSequence)) {
+            extendDeadline();
         }
         return node.nowMillis >= deadlineMillis || !canWin() ? abandonCandidacy() : this;
     }

@@ -142,6 +142,11 @@ final class NodeContext {
         return log.getSyncs().getOldestRequestAgeMillis(nowMillis) > settings.stallTimeoutMillis();
     }
 
+    /** Returns whether the changes up to {@code sequence} await an fsync that has not stalled. */
+    boolean isSyncInProgress(long sequence) {
+        return !log.getSyncs().isSynced(sequence) && !isLogStalled();
+    }
+
     Readiness getReadiness() {
         if (isLogStalled()) {
             return Readiness.UNABLE;

@@ -1,5 +1,6 @@
 package io.quorate.replication.protocol;
 
+import io.quorate.replication.message.Message.Probe;
 import io.quorate.replication.LogEntry;
 import io.quorate.replication.LogPosition;
 import io.quorate.replication.NodeId;
@@ -18,6 +19,7 @@ final class Promise {
     private final long token;
     private final long syncSequence;
     private boolean replied;
+    private long nextNoticeMillis;
     private @Nullable TailRequest tailRequest;
 
     /** The node must already have entered the candidate's epoch. */
@@ -26,10 +28,16 @@ final class Promise {
         this.candidate = candidate;
         this.token = token;
         syncSequence = node.log.getSyncs().getChangeSequence();
+        nextNoticeMillis = node.nowMillis + node.settings.heartbeatIntervalMillis();
     }
 
     boolean hasToken(long otherToken) {
         return token == otherToken;
+    }
+
+    /** Returns whether the promise lacks only an fsync that has not stalled. */
+    boolean isAwaitingSync() {
+        return node.isSyncInProgress(syncSequence);
     }
 
     void onTailRequest(TailRequest request) {
@@ -43,6 +51,10 @@ final class Promise {
         if (!replied && node.log.getSyncs().isSynced(syncSequence)) {
             replied = true;
             node.send(candidate, new FenceReply(token, true, node.createReport()));
+        }
+        if (isAwaitingSync() && node.nowMillis >= nextNoticeMillis) {
+            nextNoticeMillis = node.nowMillis + node.settings.heartbeatIntervalMillis();
+            node.send(candidate, new Probe(token));
         }
         if (tailRequest != null) {
             sendTail(tailRequest.hint());

@@ -149,6 +149,10 @@ final class ReplicaRole implements RoleHandler {
         }
         if (promise != null) {
             promise.flushReplies();
+            if (promise.isAwaitingSync()) {
+                // The candidate cannot start before it has its promises, so its silence is no failure yet.
+                lastContactMillis = node.nowMillis;
+            }
         }
         if (prober == null && node.downPeers.contains(expectedPrimary)) {
             handlePrimaryLoss(expectedPrimary + " refuses connections");
