@@ -9,7 +9,7 @@ load, so a reboot cost a full snapshot. The log, builds and snapshots each had a
 ## Design
 
 `replication.budget.DiskPolicy` makes all of these decisions from one measurement, twice a second, and has no I/O.
-docs/disk-space.md lists its thresholds.
+docs/operations/disk-space.md lists its thresholds.
 
 | Question | Options | Choice |
 |---|---|---|

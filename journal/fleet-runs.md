@@ -134,7 +134,7 @@ running (five runs each).
 
 ## Runbook and dashboard
 
-The commands of docs/operations.md and docs/recovery.md, except the rolling restart, were run on a local cluster of four groups,
+The commands of docs/operations/maintenance.md and docs/operations/recovery.md, except the rolling restart, were run on a local cluster of four groups,
 and the dashboard was opened in Chromium with 1 and 120 groups. That found:
 
 - `retry` after `revert` completed a rollout and listed the reverted group with the new layout. It is now refused.
@@ -144,7 +144,7 @@ and the dashboard was opened in Chromium with 1 and 120 groups. That found:
 
 ## Deployment guide
 
-`docs/deployment.md` was followed on five 4-core hosts with the release archive of commit 48eed8a. The hosts had no init
+`docs/operations/deployment.md` was followed on five 4-core hosts with the release archive of commit 48eed8a. The hosts had no init
 system, so systemd ran in a namespace on each, and each host ran its own step of the rolling restart instead of `ssh`.
 
 - The rolling restart took 5 to 6 s a host, under an offered load of 5,000 writes/s on direct connections, of which the

@@ -136,7 +136,7 @@ The second run of 032c4b0 met every latency limit, but only because its p99 befo
 
 ## The runs of release 0.1.0
 
-![Throughput and p99 latency across a migration of 20 million rows with faults](../docs/images/main-job.png)
+![Throughput and p99 latency across a migration of 20 million rows with faults](images/main-job-0.1.0.png)
 
 | 3 million rows, commit 2826f1f | With faults | Without |
 |---|---|---|

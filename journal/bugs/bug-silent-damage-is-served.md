@@ -74,7 +74,7 @@ of each read can: against a peer, or against a hash tree that apply maintains.
 | Serve, promote or copy a node only after a pass since every start | A pass over 3 billion rows takes four hours without pauses, and needs a primary, so a restarted group would never get one. It also misses damage to a running node. |
 | Compare the first ranges before a switchover | It would make the test below pass, and protect neither a failover nor a replica's reads. |
 
-Damage that only removes rows is not made permanent by a snapshot while one intact node remains: that node has [extra rows](../../docs/consistency.md#findings), and is never repaired automatically.
+Damage that only removes rows is not made permanent by a snapshot while one intact node remains: that node has [extra rows](../../docs/operations/consistency.md#findings), and is never repaired automatically.
 
 Test: `GroupCheckIT.backgroundCheckDeposesAndRepairsPrimaryWithEmptyTable` promotes a node with an emptied table during a build,
 and expects the assertion of its row count to fail. `TableDamage` writes through the store's own code, as a defect would.

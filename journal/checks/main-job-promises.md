@@ -8,15 +8,15 @@ The machine had a load average above 100, so the times are upper bounds and the 
 
 | Promise | Source | Checked by |
 |---|---|---|
-| An acknowledged write survives, once; a refused one, error 1637 included, never happens | P1, [write outcomes](../../docs/guarantees.md#write-outcomes) | Both histories; overload only in the fault benchmark |
+| An acknowledged write survives, once; a refused one, error 1637 included, never happens | P1, [write outcomes](../../docs/reference/guarantees.md#write-outcomes) | Both histories; overload only in the fault benchmark |
 | One primary; no write without a majority | P2, P5 | The fault benchmark |
 | A read has one layout, and no node or router connection goes back | P3 | Both |
 | A migration keeps every row or rolls back, and a lagging replica delays it only briefly | P4 | Both |
-| The primary's reads see every acknowledged write, also behind a large transaction | [Reads](../../docs/guarantees.md#reads) | Both |
-| A replica shows a growing prefix of whole transactions; so does a router connection that moves | [Clients](../../docs/clients.md) | Both; the router only in the script |
-| Unique and foreign keys hold after a failover, and a join reads one snapshot | [Foreign keys](../../docs/foreign-keys.md), [SQL](../../docs/sql.md) | The script; orphans in both |
-| A consumer of the binary log and a restore from the archive get the group's rows | [Binary log](../../docs/binary-log.md), [archive](../../docs/archive.md) | The script |
-| A rolling upgrade from 0.2.0 keeps running builds and checks | [Operations](../../docs/operations.md#rolling-restart-and-upgrade) | The script |
+| The primary's reads see every acknowledged write, also behind a large transaction | [Reads](../../docs/reference/guarantees.md#reads) | Both |
+| A replica shows a growing prefix of whole transactions; so does a router connection that moves | [Clients](../../docs/guide/clients.md) | Both; the router only in the script |
+| Unique and foreign keys hold after a failover, and a join reads one snapshot | [Foreign keys](../../docs/guide/foreign-keys.md), [SQL](../../docs/reference/sql.md) | The script; orphans in both |
+| A consumer of the binary log and a restore from the archive get the group's rows | [Binary log](../../docs/guide/binary-log.md), [archive](../../docs/operations/archive.md) | The script |
+| A rolling upgrade from 0.2.0 keeps running builds and checks | [Operations](../../docs/operations/maintenance.md#rolling-restart-and-upgrade) | The script |
 
 ## The fault benchmark
 

@@ -1,6 +1,6 @@
 # The independent promise check
 
-A model that wrote no server code listed the promises in [docs/guarantees.md](../../docs/guarantees.md), recorded what
+A model that wrote no server code listed the promises in [docs/reference/guarantees.md](../../docs/reference/guarantees.md), recorded what
 clients sent and received under faults, and checked the records. Each run had a new seed and virtual machines of its own.
 
 ## Five processes on one machine: `quorate bench faults`

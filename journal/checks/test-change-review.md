@@ -8,7 +8,7 @@ touches a safety check; the four in the simulator concern its final liveness che
 | `CrashTrigger` ignores calls on the apply thread. | As strict. It returns before it reads the manifest length, so the step is counted at the next call from a worker. |
 | The simulated send window grew from 25 to 62 entries. | Acceptable. A window smaller than the load during one fsync cannot catch up in any implementation, a few hundred entries still fill it, and slow disks now stay slow during the check. |
 | `trust-disk` is applied every 5 s instead of once. | Slightly weaker. It is applied only while the intact nodes are no sufficient set, but that is judged by the product's own trust states, so a readmission that stalls late in a run would be repaired instead of reported. |
-| Runs with failing builds leave no node dead. | **Weaker.** It exempts every such run, also those in which enough nodes could still become ready, so liveness with both a failed build and a dead node is untested. The original failure is a real limit of P4, which docs/guarantees.md states. |
+| Runs with failing builds leave no node dead. | **Weaker.** It exempts every such run, also those in which enough nodes could still become ready, so liveness with both a failed build and a dead node is untested. The original failure is a real limit of P4, which docs/reference/guarantees.md states. |
 | The replacement's retry interval is random. | **Not shown to be the test's own failure.** `quorate node replace` still retries at a fixed interval, and a switchover chooses its target without regard to failed builds, so the same cycle may be possible in the product. It would delay a replacement until its timeout and lose nothing. |
 
 ## Restored checks
@@ -79,7 +79,7 @@ that is always wrong. `sql/conversions.sql` has fixed results for those function
 ## A change that was wrongly declared revertible
 
 Seed 262527591 of `bench faults` failed P4 on a new entry of `LayoutChange`, which removes `AUTO_INCREMENT` from a column and allows
-NULL. Rows inserted before its revert had NULL, so the revert rolled back, as docs/migrations.md requires. That entry is no longer
+NULL. Rows inserted before its revert had NULL, so the revert rolled back, as docs/guide/migrations.md requires. That entry is no longer
 reverted. No checker changed.
 Another model read the reason and agreed.
 

@@ -8,46 +8,79 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
-import java.util.regex.MatchResult;
-import java.util.regex.Pattern;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
-/** Checks that each relative link of the README, the changelog and the manual names a file, and a heading in it. */
+/** Checks the links of the Markdown files, and the pages that the sources, scripts and deployment files mention. */
 class DocumentationLinkTest {
     private static final Path ROOT = Path.of("..");
-    private static final Pattern RELATIVE_LINK = Pattern.compile("]\\(([^():#\\s]*)(?:#([^()\\s]+))?\\)");
+
+    private final LinkChecker checker = new LinkChecker(ROOT);
 
     @Test
     void resolvesEveryRelativeLink() throws IOException {
         List<Path> pages = new ArrayList<>(List.of(ROOT.resolve("README.md"), ROOT.resolve("CHANGELOG.md")));
-        Directories.listRecursively(ROOT.resolve("docs")).stream()
+        listFiles(List.of(ROOT.resolve("docs"), ROOT.resolve("journal"))).stream()
                 .filter(path -> path.toString().endsWith(".md"))
                 .forEach(pages::add);
-        List<String> brokenLinks = new ArrayList<>();
-        int linkCount = 0;
-        for (Path page : pages) {
-            for (MatchResult link :
-                    RELATIVE_LINK.matcher(Files.readString(page)).results().toList()) {
-                Path target = link.group(1).isEmpty() ? page : page.resolveSibling(link.group(1));
-                if (!Files.exists(target)
-                        || (link.group(2) != null && !listAnchors(target).contains(link.group(2)))) {
-                    brokenLinks.add(ROOT.relativize(page) + ": " + link.group());
-                }
-                linkCount++;
-            }
-        }
 
-        assertThat(linkCount).isPositive();
-        assertThat(brokenLinks).isEmpty();
+        assertThat(pages).contains(ROOT.resolve("docs/architecture.md"), ROOT.resolve("journal/README.md"));
+        assertThat(collectFailures(pages, checker::findBrokenLinks)).isEmpty();
     }
 
-    private static List<String> listAnchors(Path page) throws IOException {
-        return Files.readAllLines(page).stream()
-                .filter(line -> line.startsWith("#"))
-                .map(heading -> heading.replaceAll("^#+ |[^\\w -]", "")
-                        .replace(' ', '-')
-                        .toLowerCase(Locale.ROOT))
+    @Test
+    void resolvesEveryPageThatSourcesMention() throws IOException {
+        List<Path> directories = new ArrayList<>(List.of(ROOT.resolve("bin"), ROOT.resolve("deploy")));
+        try (var modules = Files.newDirectoryStream(ROOT, "quorate-*")) {
+            modules.forEach(module -> directories.add(module.resolve("src")));
+        }
+        List<Path> files = listFiles(directories);
+
+        assertThat(files).contains(ROOT.resolve("quorate-cli/src/main/java/io/quorate/package-info.java"));
+        assertThat(collectFailures(files, checker::findBrokenMentions)).isEmpty();
+    }
+
+    @Test
+    void reportsMissingFilesAndHeadings(@TempDir Path root) throws IOException {
+        // The names are concatenated so that this file does not mention them.
+        String directory = "docs" + "/";
+        Files.createDirectory(root.resolve(directory));
+        Path page = Files.writeString(root.resolve(directory + "a.md"), """
+                # The `x` option, again
+
+                [a](#the-x-option-again) [b](https://example.com/b.md) `[c](code.md)` [d](#comment) ![e](e.png) [f][f]
+
+                | Link |
+                |---|
+                | [g](a.md#absent) |
+
+                ```sh
+                # comment
+                ```
+
+                [f]: f.md
+                """);
+        Path source = Files.writeString(root.resolve("source"), "%1$sa.md, %1$sb.md.".formatted(directory));
+
+        assertThat(new LinkChecker(root).findBrokenLinks(page))
+                .containsExactly("#comment", "e.png", "f.md", "a.md#absent");
+        assertThat(new LinkChecker(root).findBrokenMentions(source)).containsExactly(directory + "b.md");
+    }
+
+    private static List<Path> listFiles(List<Path> directories) throws IOException {
+        List<Path> files = new ArrayList<>();
+        for (Path directory : directories) {
+            Directories.listRecursively(directory).stream()
+                    .filter(path -> Files.isRegularFile(path) && !path.toString().contains("node_modules"))
+                    .forEach(files::add);
+        }
+        return files;
+    }
+
+    private static List<String> collectFailures(List<Path> files, Function<Path, List<String>> findBroken) {
+        return files.stream()
+                .flatMap(file -> findBroken.apply(file).stream().map(link -> ROOT.relativize(file) + ": " + link))
                 .toList();
     }
 }

@@ -1,6 +1,6 @@
 package io.quorate.testing;
 
-/** Marks the assertion of a test that shows an open bug. docs/known-issues.md lists each such bug. */
+/** Marks the assertion of a test that shows an open bug. docs/reference/known-issues.md lists each such bug. */
 public final class ExpectedFailure {
     private ExpectedFailure() {}
 

@@ -1,4 +1,4 @@
-/** The inputs, effects and durable types of the I/O-free replication protocol. See docs/replication.md. */
+/** The inputs, effects and durable types of the I/O-free replication protocol. See docs/internals/replication.md. */
 @NullMarked
 package io.quorate.replication;
 

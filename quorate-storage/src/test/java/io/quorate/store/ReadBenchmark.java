@@ -27,7 +27,7 @@ import org.rocksdb.RocksDBException;
 
 /**
  * Measures one node's reads of a table that is neither in its caches nor in the page cache, without sockets or SQL, and
- * checks every result. Arguments: directory, row count, and any number of {@link ReadScenario}s. docs/development.md
+ * checks every result. Arguments: directory, row count, and any number of {@link ReadScenario}s. docs/internals/development.md
  * describes the output.
  */
 final class ReadBenchmark implements AutoCloseable {

@@ -1,4 +1,4 @@
-/** The commands of docs/recovery.md: membership changes, group recovery and backups. */
+/** The commands of docs/operations/recovery.md: membership changes, group recovery and backups. */
 @NullMarked
 package io.quorate.cli.recovery;
 

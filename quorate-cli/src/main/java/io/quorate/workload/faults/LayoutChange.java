@@ -9,7 +9,7 @@ import java.util.List;
  * @param revertible whether a revert of the clauses must complete
  */
 record LayoutChange(Method method, boolean revertible, String clauses) {
-    /** The methods of docs/migrations.md. */
+    /** The methods of docs/guide/migrations.md. */
     enum Method {
         METADATA,
         INDEX_BUILD,

@@ -6,7 +6,7 @@ import io.quorate.workload.Findings;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** The promises that a history is checked against. docs/guarantees.md states each one. */
+/** The promises that a history is checked against. docs/reference/guarantees.md states each one. */
 public enum Promise {
     P1_ACKNOWLEDGED_WRITES_SURVIVE,
     P2_SINGLE_PRIMARY,

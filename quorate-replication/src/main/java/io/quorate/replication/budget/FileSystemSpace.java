@@ -33,7 +33,7 @@ public record FileSystemSpace(long freeBytes, long reserveBytes, long compaction
     }
 
     /**
-     * Derives the reserve; docs/disk-space.md has examples.
+     * Derives the reserve; docs/operations/disk-space.md has examples.
      *
      * @param level0CompactionBytes the input of the largest compaction of level 0, whose size no option bounds
      */

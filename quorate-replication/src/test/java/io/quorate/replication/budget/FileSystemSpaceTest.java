@@ -12,7 +12,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class FileSystemSpaceTest {
     private static final long MIB = 1 << 20;
 
-    /** The table of docs/disk-space.md, in MiB. */
+    /** The table of docs/operations/disk-space.md, in MiB. */
     @ParameterizedTest
     @CsvSource({
         "1536, 512, 512, 128",
