@@ -23,7 +23,7 @@
   </modules>
 
   <properties>
-    <revision>0.2.0</revision>
+    <revision>0.3.0</revision>
     <!-- Relative to each module. Concurrent builds of one checkout need different values. -->
     <build.subdirectory>target</build.subdirectory>
     <distribution.directory>${project.basedir}/../target</distribution.directory>

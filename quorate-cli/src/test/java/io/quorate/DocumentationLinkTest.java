@@ -72,7 +72,8 @@ class DocumentationLinkTest {
         List<Path> files = new ArrayList<>();
         for (Path directory : directories) {
             Directories.listRecursively(directory).stream()
-                    .filter(path -> Files.isRegularFile(path) && !path.toString().contains("node_modules"))
+                    .filter(path ->
+                            Files.isRegularFile(path) && !path.toString().contains("node_modules"))
                     .forEach(files::add);
         }
         return files;

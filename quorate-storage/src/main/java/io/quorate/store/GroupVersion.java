@@ -19,7 +19,7 @@ public enum GroupVersion {
     V2(2),
     /** Release 0.2.0. */
     V3(3),
-    /** The release after 0.2.0. */
+    /** Release 0.3.0. */
     V4(4);
 
     public static final GroupVersion LATEST = V4;
