@@ -26,6 +26,11 @@ public record Check(String name, boolean passed, double value, String limit, Lis
                         .toList());
     }
 
+    /** Returns this check with a description of its value. */
+    public Check withExample(String example) {
+        return new Check(name, passed, value, limit, List.of(example));
+    }
+
     public static boolean areAllPassed(List<Check> checks) {
         return checks.stream().allMatch(Check::passed);
     }

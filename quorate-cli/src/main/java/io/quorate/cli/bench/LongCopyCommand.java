@@ -20,7 +20,7 @@ final class LongCopyCommand extends MigrationBenchCommand {
     private Duration duration = Duration.ofHours(1);
 
     LongCopyCommand() {
-        super(new TableLoadOptions(10_000_000));
+        super(new TableLoadOptions(16_000_000));
     }
 
     @Override

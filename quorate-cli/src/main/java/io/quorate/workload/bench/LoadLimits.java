@@ -54,7 +54,7 @@ final class LoadLimits {
                 MAX_SEND_DELAY_MILLIS);
     }
 
-    private static double findWorstP99Millis(RequestSchedule schedule, TimeRange range, TimeRange... excluded) {
+    static double findWorstP99Millis(RequestSchedule schedule, TimeRange range, TimeRange... excluded) {
         return range.listWindows(WINDOW, WINDOW_STEP).parallelStream()
                 .mapToDouble(window -> schedule.summarize(window, excluded).p99Ms())
                 .max()

@@ -1,26 +1,22 @@
 package io.quorate.workload.bench;
 
-import static java.util.Objects.requireNonNull;
-
 import io.quorate.base.Majority;
+import io.quorate.base.OperationException;
+import io.quorate.cluster.admin.migration.GroupMigration;
 import io.quorate.cluster.admin.migration.MigrationApi;
-import io.quorate.cluster.admin.migration.MigrationRequest;
 import io.quorate.workload.Check;
+import io.quorate.workload.Findings;
 import io.quorate.workload.Tasks;
 import io.quorate.workload.Timing;
 import io.quorate.workload.client.SqlSession;
 import io.quorate.workload.group.GroupAdmin;
 import io.quorate.workload.group.TargetGroup;
 import io.quorate.workload.load.NodeObservation;
-import io.quorate.workload.table.TableLayout;
-import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.DoubleAccumulator;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -29,10 +25,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A migration that is throttled to last for a given time, through restarts, absences, an erased disk and a pause. Times are
- * in sixtieths of that duration, which are minutes by default.
+ * in sixtieths of that duration, which are minutes by default. A step that fails makes the run invalid, but does not end it.
  */
 public final class LongCopy implements FaultPlan {
-    private static final String MIGRATION_ID = "long-copy";
+    static final String MIGRATION_ID = "long-copy";
+
     private static final int UNIT_COUNT = 60;
     private static final int RESTART_INTERVAL = 2;
     private static final int ABSENCE_LENGTH = 10;
@@ -46,41 +43,39 @@ public final class LongCopy implements FaultPlan {
     private static final int PRIMARY_RESTART_PERIOD = 6;
 
     private static final long SMALL_RETENTION_BYTES = 64L << 20;
-    private static final double MAX_FILES_OVER_TABLE = 2.3;
+    private static final double MAX_RATE_FACTOR = 2;
+    private static final Duration COMMAND_TIMEOUT = Duration.ofMinutes(2);
+    private static final Duration OBSERVATION_INTERVAL = Duration.ofMillis(500);
 
     private final BenchSettings settings;
     private final Duration unit;
     private final RandomGenerator random;
-    private final ProgressLoss progressLoss = new ProgressLoss();
-    private final DoubleAccumulator peakFilesOverTable = new DoubleAccumulator(Math::max, 0);
+    private final LongCopyObserver observer;
+    private final Findings failedSteps = new Findings();
+    private final Findings unexpectedExits = new Findings();
     private final AtomicInteger primaryRestartCount = new AtomicInteger();
+    private @Nullable NodeObservation absentNode;
     private volatile long retentionLimitBytes;
-    private volatile boolean hasResumed;
+    private volatile boolean isScheduleComplete;
 
     private LongCopy(BenchSettings settings, Duration duration) {
         this.settings = settings;
         unit = duration.dividedBy(UNIT_COUNT);
         random = new SplittableRandom(settings.seed());
+        observer = new LongCopyObserver(settings.log());
     }
 
     public static MigrationResult runCopy(Supplier<TargetGroup> groups, BenchSettings settings, Duration duration) {
         return MigrationRun.runWithFaults(groups, settings, new LongCopy(settings, duration));
     }
 
+    /** The cut-over is postponed until the schedule's end, so that no error of the rate shortens the run. */
     @Override
     public boolean submitMigration(FaultPlan.Target target) {
-        long rowsPerSecond = Math.ceilDiv(
-                settings.rowCount() * 1000L,
-                unit.multipliedBy(UNIT_COUNT - PAUSE_LENGTH).toMillis());
         target.group()
                 .getAdmin()
-                .startMigration(new MigrationRequest(
-                        MIGRATION_ID,
-                        TableLayout.DATABASE,
-                        settings.change().getStatement(),
-                        false,
-                        rowsPerSecond,
-                        MigrationRequest.OnConflict.ROLLBACK));
+                .startPostponedMigration(
+                        MIGRATION_ID, settings.change().getStatement(), computeRate(settings.rowCount(), unit, 0));
         return true;
     }
 
@@ -88,17 +83,28 @@ public final class LongCopy implements FaultPlan {
     public void scheduleFaults(FaultPlan.Target target, Tasks tasks, BooleanSupplier hasEnded) {
         long startNanos = Timing.getNanos();
         tasks.start("faults", () -> {
-            NodeObservation absent = null;
             for (int time = 1; !hasEnded.getAsBoolean(); time++) {
                 Timing.sleepUntil(startNanos + unit.multipliedBy(time).toNanos());
-                absent = hasEnded.getAsBoolean() ? absent : injectFault(target, time, absent);
+                try {
+                    if (!hasEnded.getAsBoolean()) {
+                        runStep(target, time);
+                    }
+                } catch (OperationException e) {
+                    recordFinding(failedSteps, "step %d failed: %s".formatted(time, e.getMessage()));
+                }
             }
         });
         tasks.start("observer", () -> {
             try (SqlSession session = new SqlSession(Duration.ofSeconds(5))) {
                 while (tasks.isRunning()) {
-                    observeGroup(target, session);
-                    Timing.sleep(Duration.ofMillis(500));
+                    // A request that meets a fault is repeated in the next round.
+                    GroupAdmin.tryCommand(() -> observer.observeGroup(
+                            target,
+                            session,
+                            Timing.toSeconds(Timing.getNanos() - startNanos),
+                            node -> restartAfterExit(target, node)));
+                    limitRetention(target);
+                    Timing.sleep(OBSERVATION_INTERVAL);
                 }
             }
         });
@@ -110,50 +116,105 @@ public final class LongCopy implements FaultPlan {
     }
 
     @Override
+    public boolean hasChangeFeed() {
+        return true;
+    }
+
+    @Override
+    public boolean isLongRunning() {
+        return true;
+    }
+
+    @Override
     public List<Check> listChecks() {
         return Stream.concat(
-                        progressLoss.listChecks().stream(),
+                        observer.listChecks().stream(),
                         Stream.of(
-                                Check.requireAtMost(
-                                        "peak_files_over_table_size", peakFilesOverTable.get(), MAX_FILES_OVER_TABLE),
                                 Check.requireAtLeast(
                                         "primary_restarts", primaryRestartCount.get(), MIN_PRIMARY_RESTART_COUNT),
-                                Check.requireAtLeast("fault_schedules_completed", hasResumed ? 1 : 0, 1)))
+                                Check.requireNone("unexpected_exits", unexpectedExits.summarize()),
+                                Check.requireNone("fault_steps_failed", failedSteps.summarize()),
+                                Check.requireAtLeast("fault_schedules_completed", isScheduleComplete ? 1 : 0, 1)))
                 .toList();
     }
 
-    /** Returns the replica that is away after the fault at {@code time}. */
-    private @Nullable NodeObservation injectFault(FaultPlan.Target target, int time, @Nullable NodeObservation absent) {
+    /** Returns the row limit at which {@code remainingRows} last from {@code time} until the schedule's end. */
+    static long computeRate(double remainingRows, Duration unit, int time) {
+        int pausedUnitCount = Math.clamp(PAUSE_START + PAUSE_LENGTH - time, 0, PAUSE_LENGTH);
+        long millis = unit.multipliedBy(Math.max(1, UNIT_COUNT - time - pausedUnitCount))
+                .toMillis();
+        return Math.max(1, (long) Math.ceil(1000 * remainingRows / (double) millis));
+    }
+
+    private void runStep(FaultPlan.Target target, int time) {
         switch (time) {
             case FIRST_ABSENCE_START, SECOND_ABSENCE_START -> {
                 NodeObservation replica = chooseReplica(target);
                 retentionLimitBytes = time == SECOND_ABSENCE_START ? SMALL_RETENTION_BYTES : 0;
+                absentNode = replica;
                 target.faults().killNode(replica, "replica for an absence");
-                return replica;
             }
-            case FIRST_ABSENCE_START + ABSENCE_LENGTH, SECOND_ABSENCE_START + ABSENCE_LENGTH -> {
-                restartNode(target, requireNonNull(absent), retentionLimitBytes > 0);
-                retentionLimitBytes = 0;
-                return null;
-            }
+            case FIRST_ABSENCE_START + ABSENCE_LENGTH, SECOND_ABSENCE_START + ABSENCE_LENGTH -> endAbsence(target);
             case ERASURE_TIME -> {
                 NodeObservation replica = chooseReplica(target);
                 target.faults()
                         .beginFault("erase the disk of", replica, target.group().getNodeControl()::eraseDisk);
                 restartNode(target, replica, true);
             }
-            case PAUSE_START -> target.group().getAdmin().controlMigration(MIGRATION_ID, MigrationApi.Action.PAUSE);
-            case PAUSE_START + PAUSE_LENGTH -> {
-                target.group().getAdmin().controlMigration(MIGRATION_ID, MigrationApi.Action.RESUME);
-                hasResumed = true;
+            case PAUSE_START -> controlMigration(target, MigrationApi.Action.PAUSE);
+            case PAUSE_START + PAUSE_LENGTH -> controlMigration(target, MigrationApi.Action.RESUME);
+            case UNIT_COUNT -> {
+                controlMigration(target, MigrationApi.Action.COMPLETE);
+                isScheduleComplete = true;
             }
             default -> {
                 if (time % RESTART_INTERVAL == 0) {
                     restartRandomNode(target, time / RESTART_INTERVAL % PRIMARY_RESTART_PERIOD == 0);
+                } else if (time < UNIT_COUNT) {
+                    correctRate(target, time);
                 }
             }
         }
-        return absent;
+    }
+
+    private void endAbsence(FaultPlan.Target target) {
+        NodeObservation node = absentNode;
+        boolean needsSnapshot = retentionLimitBytes > 0;
+        absentNode = null;
+        retentionLimitBytes = 0;
+        if (node != null) {
+            restartNode(target, node, needsSnapshot);
+        }
+    }
+
+    private static void controlMigration(FaultPlan.Target target, MigrationApi.Action action) {
+        target.faults().recordEvent("migration control " + action);
+        Timing.waitUntil(
+                "the primary accepts the control " + action,
+                COMMAND_TIMEOUT,
+                () -> GroupAdmin.tryCommand(() -> target.group().getAdmin().controlMigration(MIGRATION_ID, action)));
+    }
+
+    /** The load deletes a sixth of the rows before the scan reaches them, so a constant rate would end the copy early. */
+    private void correctRate(FaultPlan.Target target, int time) {
+        GroupMigration migration = observer.getMigration();
+        if (migration == null || migration.progress() == null) {
+            return;
+        }
+        double rowCount = migration.nodes().stream()
+                .flatMap(node -> Stream.ofNullable(node.estimatedRows()))
+                .mapToLong(Long::longValue)
+                .filter(count -> count > 0)
+                .average()
+                .orElse(settings.rowCount());
+        double initialRate = (double) computeRate(settings.rowCount(), unit, 0);
+        long rate = (long) Math.ceil(Math.clamp(
+                (double) computeRate(rowCount * (1 - migration.getMinProgress()), unit, time),
+                initialRate / MAX_RATE_FACTOR,
+                initialRate * MAX_RATE_FACTOR));
+        GroupAdmin.tryCommand(() -> target.group()
+                .getAdmin()
+                .controlMigration(new MigrationApi.ControlRequest(MIGRATION_ID, MigrationApi.Action.THROTTLE, rate)));
     }
 
     private void restartRandomNode(FaultPlan.Target target, boolean choosesPrimary) {
@@ -169,9 +230,34 @@ public final class LongCopy implements FaultPlan {
         restartNode(target, node, false);
     }
 
-    private void restartNode(FaultPlan.Target target, NodeObservation node, boolean needsSnapshot) {
-        progressLoss.recordRestart(node.getEndpoint().getName(), needsSnapshot);
+    /** The lock keeps {@link #restartAfterExit} from seeing a fault's kill together with its end. */
+    private synchronized void restartNode(FaultPlan.Target target, NodeObservation node, boolean needsSnapshot) {
+        observer.getProgressLoss().recordRestart(node.getEndpoint().getName(), needsSnapshot);
         target.faults().restartNode(node);
+    }
+
+    /** A node that has exited by itself, for example at its memory limit, would otherwise count towards the majority. */
+    private synchronized void restartAfterExit(FaultPlan.Target target, NodeObservation node) {
+        String nodeId = node.getEndpoint().getName();
+        if (target.group().getNodeControl().measureUsage(nodeId).residentBytes() == 0 && !node.isFaulted()) {
+            recordFinding(
+                    unexpectedExits, "%s exited before %s".formatted(nodeId, Timing.toInstant(Timing.getNanos())));
+            target.faults().killNode(node, "exited node");
+            target.faults().restartNode(node);
+        }
+    }
+
+    private void recordFinding(Findings findings, String message) {
+        findings.add(message);
+        settings.log().accept(message);
+    }
+
+    /** A restart clears the limit, so it is sent in every round. */
+    private void limitRetention(FaultPlan.Target target) {
+        for (NodeObservation node : listHealthyNodes(target)) {
+            GroupAdmin.tryCommand(() ->
+                    target.group().getAdmin().limitRetention(node.getEndpoint().getName(), retentionLimitBytes));
+        }
     }
 
     private NodeObservation chooseReplica(FaultPlan.Target target) {
@@ -185,7 +271,7 @@ public final class LongCopy implements FaultPlan {
         int nodeCount = target.monitor().getNodes().size();
         Timing.waitUntil(
                 "the group can lose a node",
-                unit.multipliedBy(UNIT_COUNT),
+                unit.multipliedBy(RESTART_INTERVAL),
                 () -> listHealthyNodes(target).size() > Majority.computeSize(nodeCount));
         return listHealthyNodes(target);
     }
@@ -194,35 +280,5 @@ public final class LongCopy implements FaultPlan {
         return target.monitor().getNodes().stream()
                 .filter(NodeObservation::isHealthy)
                 .toList();
-    }
-
-    /** A request that meets a fault is repeated in the next round. */
-    private void observeGroup(FaultPlan.Target target, SqlSession session) {
-        GroupAdmin admin = target.group().getAdmin();
-        List<String> healthyIds = listHealthyNodes(target).stream()
-                .map(node -> node.getEndpoint().getName())
-                .toList();
-        GroupAdmin.tryCommand(() -> progressLoss.recordProgress(admin.readMigration(MIGRATION_ID), healthyIds));
-        for (String nodeId : healthyIds) {
-            GroupAdmin.tryCommand(() -> admin.limitRetention(nodeId, retentionLimitBytes));
-        }
-        long fileBytes = admin.listNodeIds().stream()
-                .mapToLong(nodeId ->
-                        target.group().getNodeControl().measureUsage(nodeId).fileBytes())
-                .max()
-                .orElseThrow();
-        readTableBytes(target, session)
-                .ifPresent(tableBytes -> peakFilesOverTable.accumulate((double) fileBytes / tableBytes));
-    }
-
-    private static OptionalLong readTableBytes(FaultPlan.Target target, SqlSession session) {
-        String query = "SELECT MAX(DATA_LENGTH + INDEX_LENGTH) FROM information_schema.TABLES WHERE TABLE_SCHEMA = '"
-                + TableLayout.DATABASE + "'";
-        try {
-            return OptionalLong.of(
-                    session.execute(target.monitor().waitForPrimary().getEndpoint(), () -> session.queryLong(query)));
-        } catch (SQLException _) {
-            return OptionalLong.empty();
-        }
     }
 }

@@ -3,6 +3,7 @@ package io.quorate.workload.bench;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.quorate.workload.Check;
 import io.quorate.workload.Report;
+import io.quorate.workload.load.ChangeFeed;
 import io.quorate.workload.load.LatencySummary;
 import java.time.Duration;
 import java.util.List;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param promotions the increase of the epoch; null for a server without the admin API
  * @param eviction null unless the run is cold
  * @param phases empty for a control
+ * @param changeFeed null if none was attached
  */
 public record MigrationResult(
         boolean valid,
@@ -44,11 +46,15 @@ public record MigrationResult(
         PageCacheEvictor.@Nullable Summary eviction,
         List<PhaseTracker.NodePhases> phases,
         List<Event> events,
+        List<FaultCost> faultCosts,
+        ChangeFeed.@Nullable Summary changeFeed,
         List<TimelinePoint> timeline)
         implements Report {
     public enum Outcome {
         COMPLETED,
         TIMED_OUT,
+        /** The migration was refused or rolled back. */
+        FAILED,
         /** The same load and faults without a migration. */
         CONTROL
     }
@@ -67,7 +73,7 @@ public record MigrationResult(
     private String formatOutcome() {
         return switch (outcome) {
             case COMPLETED -> "%d rows in %.3f s: %d rows/s".formatted(rows, seconds, rowsPerSecond);
-            case TIMED_OUT -> "%d rows not migrated after %.3f s".formatted(rows, seconds);
+            case TIMED_OUT, FAILED -> "%d rows not migrated after %.3f s".formatted(rows, seconds);
             case CONTROL -> "%d rows for %.3f s without a migration".formatted(rows, seconds);
         };
     }
@@ -94,6 +100,17 @@ public record MigrationResult(
             phases.forEach(node -> text.append(node.formatText()));
         }
         events.forEach(event -> text.append("  %8.3f s  %s%n".formatted(event.seconds(), event.description())));
+        if (!faultCosts.isEmpty()) {
+            text.append(FaultCost.HEADER);
+            faultCosts.forEach(cost -> text.append(cost.formatText()));
+        }
+        if (changeFeed != null) {
+            text.append("  change feed: row_changes=%d, max_lag=%.0f ms, disconnections=%d%n"
+                    .formatted(
+                            changeFeed.rowChanges(),
+                            changeFeed.maxLagMs(),
+                            changeFeed.disconnections().count()));
+        }
         if (failoverGapMs != null) {
             text.append("  write gap at failover: %.1f ms, standby_connections=%d%n"
                     .formatted(failoverGapMs, standbyConnections));

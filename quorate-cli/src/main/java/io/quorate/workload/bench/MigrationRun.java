@@ -1,9 +1,12 @@
 package io.quorate.workload.bench;
 
+import static java.util.Objects.requireNonNull;
+
 import io.quorate.base.Deadline;
 import io.quorate.base.OperationException;
 import io.quorate.cluster.admin.migration.GroupMigration;
 import io.quorate.workload.Check;
+import io.quorate.workload.Findings;
 import io.quorate.workload.Tasks;
 import io.quorate.workload.TimeRange;
 import io.quorate.workload.Timing;
@@ -12,6 +15,7 @@ import io.quorate.workload.client.SqlSession;
 import io.quorate.workload.client.WriteOutcome;
 import io.quorate.workload.group.GroupAdmin;
 import io.quorate.workload.group.TargetGroup;
+import io.quorate.workload.load.ChangeFeed;
 import io.quorate.workload.load.GroupMonitor;
 import io.quorate.workload.load.LatencySummary;
 import io.quorate.workload.load.NodeObservation;
@@ -27,6 +31,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -58,6 +63,10 @@ public final class MigrationRun {
     private final int earlierMigrationCount;
     private final Optional<String> earlierMigrationId;
     private final @Nullable Duration controlLength;
+    private final @Nullable ChangeFeed feed;
+    /** Failures after which the run still reports what it has measured. */
+    private final Findings errors = new Findings();
+
     private volatile long controlEndNanos = Timing.NEVER;
     private volatile long statementEndNanos = Timing.NEVER;
     private volatile @Nullable String migrationFailure;
@@ -80,6 +89,7 @@ public final class MigrationRun {
         this.earlierMigrationId =
                 group.findAdmin().flatMap(GroupAdmin::findLatestMigration).map(GroupMigration::id);
         this.usage = new UsageSampler(group);
+        this.feed = plan.hasChangeFeed() ? workload.attachChangeFeed() : null;
     }
 
     public static MigrationResult runWithoutFaults(Supplier<TargetGroup> groups, BenchSettings settings) {
@@ -143,13 +153,23 @@ public final class MigrationRun {
                 Tasks tasks = new Tasks()) {
             traffic = started;
             observation = observeMigration(traffic, tasks, evictor, afterWarmUp);
+            runOrRecordError(tasks::close);
+            runOrRecordError(started::close);
         }
-        // An overloaded group may not answer, and its run is invalid anyway.
-        Optional<Long> promotions = initialEpoch.flatMap(epoch -> (observation.hasEnded()
-                        ? Optional.of(group.getAdmin().readEpoch())
-                        : group.getAdmin().readGroup().findEpoch())
-                .map(finalEpoch -> finalEpoch - epoch));
+        Optional<Long> promotions = initialEpoch.flatMap(
+                epoch -> group.getAdmin().readGroup().findEpoch().map(finalEpoch -> finalEpoch - epoch));
+        if (initialEpoch.isPresent() && promotions.isEmpty()) {
+            errors.add("no node reported its epoch after the load");
+        }
         return createResult(traffic, observation, promotions.orElse(null));
+    }
+
+    private void runOrRecordError(Runnable step) {
+        try {
+            step.run();
+        } catch (OperationException e) {
+            errors.add(e.getCause() == null ? e.toString() : e + ": " + e.getCause());
+        }
     }
 
     private Observation observeMigration(Traffic traffic, Tasks tasks, PageCacheEvictor evictor, Runnable afterWarmUp) {
@@ -157,7 +177,7 @@ public final class MigrationRun {
         List<NodeObservation> replicas = new ArrayList<>(monitor.getNodes());
         replicas.remove(primary);
         Collections.shuffle(replicas, new SplittableRandom(settings.seed()));
-        FaultPlan.Target target = new FaultPlan.Target(group, monitor, faults, replicas);
+        FaultPlan.Target target = new FaultPlan.Target(group, monitor, faults, replicas, feed);
         Deadline deadline = settings.deadline();
         plan.injectInitialFaults(target);
         usage.startSampling(tasks);
@@ -272,14 +292,18 @@ public final class MigrationRun {
         return monitor.isChangeObservable() ? monitor.getMajorityMigratedNanos() : statementEndNanos;
     }
 
-    /** Returns whether the migration has ended before a timeout. */
+    /** Returns whether the migration has ended without a failure, and before a timeout. */
     private boolean waitForMigration() {
         boolean hasEnded = Timing.pollUntil(
                 settings.deadline().limitTimeout(MIGRATION_TIMEOUT),
                 () -> getEndNanos() != Timing.NEVER || migrationFailure != null);
         if (migrationFailure != null) {
-            throw OperationException.ofFailure(
-                    "'%s' failed: %s".formatted(settings.change().getStatement(), migrationFailure));
+            String message = "'%s' failed: %s".formatted(settings.change().getStatement(), migrationFailure);
+            if (!plan.isLongRunning()) {
+                throw OperationException.ofFailure(message);
+            }
+            errors.add(message);
+            return false;
         }
         return hasEnded;
     }
@@ -288,7 +312,7 @@ public final class MigrationRun {
         TimeRange migration = observation.migration();
         TimeRange measured = observation.measured();
         Outcome outcome = !observation.hasEnded()
-                ? Outcome.TIMED_OUT
+                ? (migrationFailure == null ? Outcome.TIMED_OUT : Outcome.FAILED)
                 : controlLength == null ? Outcome.COMPLETED : Outcome.CONTROL;
         TimeRange baseline = new TimeRange(measured.startNanos(), migration.startNanos());
         TimeRange[] excluded = faults.listFailovers();
@@ -322,11 +346,32 @@ public final class MigrationRun {
             limits.add(Check.requireAtMost("promotions", promotions.doubleValue(), 0));
         }
         limits.addAll(preconditions);
-        Correctness correctness = observation.hasEnded()
-                ? settings.verifyWorkload(workload, outcome == Outcome.COMPLETED)
-                : Correctness.skipVerification(workload);
-        if (!observation.hasEnded() || settings.deadline().isExpired()) {
+        List<FaultCost> costs = FaultCost.computeCosts(
+                listEvents(),
+                traffic,
+                monitor,
+                feed,
+                new TimeRange(migration.startNanos(), measured.endNanos()),
+                excluded);
+        if (plan.isLongRunning()) {
+            settings.log()
+                    .accept("before the verification:\n" + FaultCost.HEADER
+                            + costs.stream().map(FaultCost::formatText).collect(Collectors.joining())
+                            + Check.formatTable(limits));
+        }
+        AtomicReference<Correctness> verified = new AtomicReference<>(Correctness.skipVerification(workload));
+        if (observation.hasEnded()) {
+            runOrRecordError(() -> verified.set(settings.verifyWorkload(workload, outcome == Outcome.COMPLETED)));
+        }
+        Correctness correctness = requireNonNull(verified.get());
+        if (outcome == Outcome.TIMED_OUT || settings.deadline().isExpired()) {
             limits.add(Check.requireAtMost("timeouts", 1, 0));
+        }
+        if (feed != null) {
+            limits.addAll(feed.listChecks());
+        }
+        if (errors.summarize().count() > 0) {
+            limits.add(Check.requireNone("errors", errors.summarize()));
         }
         List<Check> checks = correctness.listChecks(limits);
         return new MigrationResult(
@@ -353,7 +398,12 @@ public final class MigrationRun {
                 usage.summarize(baseline, migration),
                 observation.eviction(),
                 controlLength == null ? listPhases(observation) : List.of(),
-                listEvents(migration.startNanos()),
+                listEvents().stream()
+                        .map(event -> new MigrationResult.Event(
+                                Timing.toSeconds(event.nanos() - migration.startNanos()), event.description()))
+                        .toList(),
+                costs,
+                feed == null ? null : feed.summarize(measured),
                 TimelinePoint.computeTimeline(traffic, monitor, measured, migration.startNanos()));
     }
 
@@ -397,14 +447,12 @@ public final class MigrationRun {
                         isNearFailover ? TimeRange.centerAt(cutOverNanos, CUT_OVER_RADIUS_NEAR_FAILOVER) : range);
     }
 
-    private List<MigrationResult.Event> listEvents(long submitNanos) {
+    private List<ObservedFaults.Event> listEvents() {
         Stream<ObservedFaults.Event> layoutEvents = monitor.getNodes().stream()
                 .filter(node -> node.getMigratedNanos() != Timing.NEVER)
                 .map(node -> new ObservedFaults.Event(node.getMigratedNanos(), "new layout on " + node.getEndpoint()));
         return Stream.concat(faults.getEvents().stream(), layoutEvents)
                 .sorted(Comparator.comparingLong(ObservedFaults.Event::nanos))
-                .map(event ->
-                        new MigrationResult.Event(Timing.toSeconds(event.nanos() - submitNanos), event.description()))
                 .toList();
     }
 }

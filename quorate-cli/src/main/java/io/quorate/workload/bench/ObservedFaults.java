@@ -66,6 +66,12 @@ final class ObservedFaults {
         node.endFault();
     }
 
+    /** Records a step of the plan that is no action on a node. */
+    void recordEvent(String description) {
+        events.add(new Event(Timing.getNanos(), description));
+        log.accept(description);
+    }
+
     private void runAction(String description, NodeObservation node, Consumer<String> action) {
         Event event = new Event(Timing.getNanos(), description + " " + node.getEndpoint());
         events.add(event);

@@ -61,8 +61,7 @@ public final class UsageSampler {
     /** {@code metrics} is empty if the node did not answer. */
     record Sample(NodeUsage usage, MetricValues metrics) {
         double countRequests() {
-            return metrics.sumSeries("quorate_write_duration_seconds_count")
-                    + metrics.sumSeries("quorate_read_duration_seconds_count");
+            return metrics.sumSeries(WRITE_COUNT_METRIC) + metrics.sumSeries(READ_COUNT_METRIC);
         }
 
         double getDeviceCounter(ToLongFunction<NodeUsage.DeviceReads> counter) {
@@ -70,6 +69,9 @@ public final class UsageSampler {
             return device == null ? Double.NaN : (double) counter.applyAsLong(device);
         }
     }
+
+    private static final String WRITE_COUNT_METRIC = "quorate_write_duration_seconds_count";
+    private static final String READ_COUNT_METRIC = "quorate_read_duration_seconds_count";
 
     private final TargetGroup group;
     private final Map<String, NavigableMap<Long, Sample>> samplesByNode = new ConcurrentSkipListMap<>();
@@ -89,7 +91,14 @@ public final class UsageSampler {
                                     Timing.getNanos(),
                                     new Sample(
                                             control.measureUsage(nodeId),
-                                            group.getAdmin().findMetrics(nodeId).orElse(MetricValues.EMPTY)));
+                                            group.getAdmin()
+                                                    .findMetrics(nodeId)
+                                                    .orElse(MetricValues.EMPTY)
+                                                    .retainSums(
+                                                            WRITE_COUNT_METRIC,
+                                                            READ_COUNT_METRIC,
+                                                            CompactionCheck.PENDING_BYTES_METRIC,
+                                                            CompactionCheck.LEVEL_0_FILES_METRIC)));
                             Timing.sleep(Duration.ofSeconds(1));
                         }
                     });

@@ -57,6 +57,11 @@ public final class SqlEndpoint {
         return spareConnector.openConnection();
     }
 
+    /** The connection receives the transactions that are not in {@code gtids}. */
+    public BinlogConnection createBinlogConnection(String gtids) {
+        return new BinlogConnection(address, account, gtids);
+    }
+
     /** Runs {@code statements} in order on a new connection. */
     public void executeStatements(String... statements) {
         try (Connection connection = openConnection();

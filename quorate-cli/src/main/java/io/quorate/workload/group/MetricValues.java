@@ -25,6 +25,16 @@ public record MetricValues(Map<String, Double> valuesBySeries) {
         return new MetricValues(values);
     }
 
+    /** Returns one series for each of {@code names} that the node has: the sum of its series. */
+    public MetricValues retainSums(String... names) {
+        Map<String, Double> sums = new HashMap<>();
+        for (String name : names) {
+            sums.put(name, sumSeries(name));
+        }
+        sums.values().removeIf(sum -> sum.isNaN());
+        return new MetricValues(Map.copyOf(sums));
+    }
+
     /** Returns the sum of the series of metric {@code name}, or NaN if the node's release does not have it. */
     public double sumSeries(String name) {
         return valuesBySeries.entrySet().stream()

@@ -18,7 +18,7 @@ import org.HdrHistogram.Histogram;
  * oldest acknowledged value that it does not show. Thread-safe.
  */
 final class Heartbeat {
-    private static final String TABLE = TableLayout.DATABASE + ".heartbeat";
+    static final String TABLE = TableLayout.DATABASE + ".heartbeat";
     private static final String UPDATE = "UPDATE " + TABLE + " SET counter = ? WHERE id = ? AND counter < ?";
 
     /** New in each run, so that the row of an earlier run cannot make a lagging replica appear current. */

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -28,6 +29,7 @@ public final class TableWorkload implements AutoCloseable {
     private final SplittableRandom random;
     private final LoadFindings findings = new LoadFindings();
     private List<RemoteReader> remoteReaders = List.of();
+    private @Nullable ChangeFeed changeFeed;
 
     TableWorkload(
             GroupEndpoints group, TableModel model, LoadSettings settings, ProbeSettings probes, int clientIndex) {
@@ -64,6 +66,16 @@ public final class TableWorkload implements AutoCloseable {
 
     public LoadFindings.Summary summarizeFindings() {
         return findings.summarize();
+    }
+
+    /** Call before any traffic. The feed follows the router's write address or the primary, and is verified with the table. */
+    public ChangeFeed attachChangeFeed() {
+        GroupEndpoints.Router router = endpoints.router();
+        changeFeed = new ChangeFeed(
+                model,
+                monitor.waitForPrimaryEndpoint(),
+                router == null ? monitor::waitForPrimaryEndpoint : router::writeEndpoint);
+        return changeFeed;
     }
 
     /** Starts the load once every node has the loaded rows. */
@@ -170,14 +182,21 @@ public final class TableWorkload implements AutoCloseable {
                         "%s has applied every write and does not serve the new layout".formatted(node.getEndpoint()));
             }
         }
-        return TableVerifier.verifyTable(
-                nodes.stream().map(NodeObservation::getEndpoint).toList(),
-                model,
-                migrated ? model.getTargetLayout() : model.getSourceLayout());
+        Function<Consumer<@Nullable Object[]>, TableVerifier.Result> verifier =
+                rowListener -> TableVerifier.verifyTable(
+                        nodes.stream().map(NodeObservation::getEndpoint).toList(),
+                        model,
+                        migrated ? model.getTargetLayout() : model.getSourceLayout(),
+                        rowListener);
+        return changeFeed == null ? verifier.apply(_ -> {}) : changeFeed.compareTable(verifier);
     }
 
     @Override
     public void close() {
-        monitor.close();
+        try (monitor) {
+            if (changeFeed != null) {
+                changeFeed.close();
+            }
+        }
     }
 }

@@ -41,7 +41,7 @@ record RowDigest(long count, long checksum) {
         return new RowDigest(count + other.count, checksum + other.checksum);
     }
 
-    private static long hashValue(@Nullable Object value) {
+    static long hashValue(@Nullable Object value) {
         return switch (value) {
             case null -> Long.MIN_VALUE;
             case Long number -> number;

@@ -45,19 +45,23 @@ public final class TableVerifier {
     private final TableLayout layout;
     private final WriteLedger ledger;
     private final RowChecker checker;
+    private final Consumer<@Nullable Object[]> rowListener;
     private final Findings lostOrRepeatedWrites = new Findings();
     private final BitSet presentRows = new BitSet();
     private final Map<String, RowDigest> expectedDigests = new ConcurrentHashMap<>();
     private final Map<NodeIndex, RowDigest> actualDigests = new ConcurrentHashMap<>();
 
-    private TableVerifier(TableModel model, TableLayout layout) {
+    private TableVerifier(TableModel model, TableLayout layout, Consumer<@Nullable Object[]> rowListener) {
+        this.rowListener = rowListener;
         this.layout = layout;
         this.ledger = model.getLedger();
         this.checker = new RowChecker(model, layout);
     }
 
-    public static Result verifyTable(List<SqlEndpoint> nodes, TableModel model, TableLayout layout) {
-        return new TableVerifier(model, layout).verifyNodes(nodes);
+    /** {@code rowListener} receives each row of the first node, on several threads. */
+    public static Result verifyTable(
+            List<SqlEndpoint> nodes, TableModel model, TableLayout layout, Consumer<@Nullable Object[]> rowListener) {
+        return new TableVerifier(model, layout, rowListener).verifyNodes(nodes);
     }
 
     private Result verifyNodes(List<SqlEndpoint> nodes) {
@@ -124,6 +128,7 @@ public final class TableVerifier {
         BitSet rangeRows = new BitSet();
         long rowCount = scanRows(node, query, layout.columns(), values -> {
             checkRow(node, values, rangeRows);
+            rowListener.accept(values);
             digests.values().forEach(digest -> digest.addRow(values));
         });
         digests.forEach((indexName, digest) -> expectedDigests.merge(indexName, digest.build(), RowDigest::add));

@@ -1,11 +1,14 @@
 package io.quorate.workload.table;
 
 import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Types;
+import java.time.Instant;
 import java.time.LocalDateTime;
+import java.time.ZoneOffset;
 import org.jspecify.annotations.Nullable;
 
 /** How a model value is bound to a statement and read from a result. */
@@ -27,6 +30,19 @@ public enum ValueType {
             case BigDecimal decimal -> statement.setBigDecimal(index, decimal);
             default -> statement.setObject(index, value);
         }
+    }
+
+    /** Converts a value from a {@link io.quorate.workload.client.BinlogConnection}. */
+    @Nullable
+    Object convertLoggedValue(@Nullable Object value) {
+        return value == null
+                ? null
+                : switch (this) {
+                    case INTEGER -> ((Number) value).longValue();
+                    case DECIMAL -> ((BigDecimal) value).stripTrailingZeros();
+                    case DATETIME -> LocalDateTime.ofInstant(Instant.ofEpochMilli((Long) value), ZoneOffset.UTC);
+                    case TEXT -> new String((byte[]) value, StandardCharsets.UTF_8);
+                };
     }
 
     @Nullable
