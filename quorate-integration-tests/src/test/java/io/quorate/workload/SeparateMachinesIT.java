@@ -76,6 +76,7 @@ class SeparateMachinesIT {
             startAgent(node, routes -> new NodeSupervisor(node.dataDirectory(), launcher, routes));
         }
         RouterConfig router = cluster.getConfig().getRouter(null);
+        assertThat(group.getEndpoints(router).router().readEndpoint().getName()).isEqualTo(router.id() + "-read");
         startAgent(router, routes -> new ReaderService((_, _) -> group.getEndpoints(), routes));
         BenchSettings settings = new BenchSettings(
                 TableShape.ORDERS,

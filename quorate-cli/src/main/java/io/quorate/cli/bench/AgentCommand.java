@@ -96,7 +96,8 @@ abstract class AgentCommand extends ClusterCommand {
     static final class Reader extends AgentCommand {
         @Parameters(
                 paramLabel = "ROUTER",
-                description = "A router of the cluster file on this machine; it need not run.")
+                description =
+                        "A router of the cluster file on this machine. It carries the reads of a benchmark with --router, and otherwise need not run.")
         private String routerId = "";
 
         @Override
@@ -109,8 +110,8 @@ abstract class AgentCommand extends ClusterCommand {
         }
 
         private GroupEndpoints resolveEndpoints(String group, boolean throughRouter) {
-            return new RunningGroup(getCluster(), getCluster().getGroup(group), getClient(), throughRouter)
-                    .getEndpoints();
+            RunningGroup running = new RunningGroup(getCluster(), getCluster().getGroup(group), getClient(), false);
+            return throughRouter ? running.getEndpoints(getCluster().getRouter(routerId)) : running.getEndpoints();
         }
     }
 }

@@ -16,6 +16,7 @@ import java.util.Optional;
 public final class RunningGroup implements TargetGroup {
     private final GroupEndpoints endpoints;
     private final GroupAdmin admin;
+    private final SqlAccount account;
 
     /** With {@code throughRouter}, the load goes through one of the cluster's routers. */
     public RunningGroup(ClusterConfig cluster, GroupConfig group, ClusterClient client, boolean throughRouter) {
@@ -30,15 +31,17 @@ public final class RunningGroup implements TargetGroup {
             boolean throughRouter,
             boolean verifiesServers) {
         Credentials credentials = Credentials.read(cluster);
-        SqlAccount account = new SqlAccount(
+        account = new SqlAccount(
                 Credentials.ADMIN_USER,
                 credentials.adminPassword(),
                 verifiesServers ? credentials.getAuthorityFile() : null);
         List<SqlEndpoint> nodes = group.nodes().stream()
                 .map(node -> new SqlEndpoint(node.id(), node.sqlAddress(), account))
                 .toList();
-        this.endpoints =
-                new GroupEndpoints(group.name(), nodes, throughRouter ? createRouter(cluster, group, account) : null);
+        this.endpoints = new GroupEndpoints(
+                group.name(),
+                nodes,
+                throughRouter ? createRouter(selectRouter(cluster, group), group.name(), account) : null);
         this.admin = new GroupAdmin(client, group);
     }
 
@@ -47,22 +50,27 @@ public final class RunningGroup implements TargetGroup {
         return endpoints;
     }
 
+    /** Returns the endpoints for a client that has a router of its own. */
+    public GroupEndpoints getEndpoints(RouterConfig router) {
+        return new GroupEndpoints(endpoints.name(), endpoints.nodes(), createRouter(router, endpoints.name(), account));
+    }
+
     @Override
     public Optional<GroupAdmin> findAdmin() {
         return Optional.of(admin);
     }
 
-    private static GroupEndpoints.Router createRouter(
-            ClusterConfig cluster, GroupConfig group, SqlAccount nodeAccount) {
+    private static RouterConfig selectRouter(ClusterConfig cluster, GroupConfig group) {
         if (cluster.routers().isEmpty()) {
             throw OperationException.ofInvalidInput(cluster.file() + " lists no router");
         }
-        RouterConfig router = cluster.routers()
+        return cluster.routers()
                 .get(cluster.groups().indexOf(group) % cluster.routers().size());
+    }
+
+    private static GroupEndpoints.Router createRouter(RouterConfig router, String groupName, SqlAccount nodeAccount) {
         SqlAccount account = new SqlAccount(
-                nodeAccount.user() + "@" + group.name(),
-                nodeAccount.password(),
-                nodeAccount.certificateAuthorityFile());
+                nodeAccount.user() + "@" + groupName, nodeAccount.password(), nodeAccount.certificateAuthorityFile());
         return new GroupEndpoints.Router(
                 new SqlEndpoint(router.id() + "-write", router.writeAddress(), account),
                 new SqlEndpoint(router.id() + "-read", router.readAddress(), account));
