@@ -1,4 +1,4 @@
-# One group on five hosts in three zones. docs/operations/deployment.md describes every key.
+# One group on five hosts in three zones. docs/reference/configuration.md describes every key.
 version: 1
 groups:
   - name: g1

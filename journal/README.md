@@ -1,120 +1,161 @@
 # Journal
 
-Each file records one design decision: the problem, the options with their figures, and what failed. It describes the code of its time.
-[bugs/](bugs) has the cause and fix of each bug, and [checks/](checks) the reviews of tests and promises, and their leads.
+Each file records one design decision: the problem, the options with their figures, and what failed. It describes the code of its
+time; the [manual](../README.md#documentation) describes the present. [bugs/](bugs) has the cause and fix of each bug, and
+[checks/](checks) the reviews of tests and promises.
 
-- [Reverts, notes, KILL and repeated ALTER TABLE statements](alter-statement-outcomes.md)
-- [The archive](archive.md)
-- [Node-local backfill against rows copied through the log](backfill-through-log.md)
-- [Keeping background work away from requests](background-scheduling.md)
-- [The baseline](baseline.md)
-- [The binary log](binary-log.md)
-- [The cost of a row in a JVM's first build](build-cost.md)
-- [Pacing a build by the write tail](build-pacing.md)
-- [Build tasks without a store, and what a row still costs](build-tasks.md)
-- [A build in a worker process](build-worker.md)
-- [A bulk load runs at the speed of its compactions](bulk-load-backlog.md)
-- [The bursts at a migration's start and cut-over](migration-bursts.md)
-- [Client authentication](client-authentication.md)
-- [Router cost and sysbench](client-performance.md)
-- [The cold benchmark](cold-benchmark.md)
+## Replication and failover
+
+- [Replication protocol](replication-protocol.md)
+- [Making the simulator find bugs](simulation.md)
+- [The durable log](durable-log.md)
+- [The commit path and the failover gap](commit-path.md)
+- [Acknowledging a write before it is applied](early-acknowledgement.md)
+- [Detection time against false promotions](failure-detection.md)
+- [How soon the sockets of a killed node close](death-signal.md)
+- [The seconds after a fault](failover-tail.md)
+- [Seconds without writes after the loss of a zone](zone-loss.md)
+- [Large transactions and false promotions](large-transactions.md)
+- [Slow primaries and slow replicas](slow-nodes.md)
+- [What restarted nodes cost a bare majority](restart-cost.md)
+- [Nodes that return during a long copy](returning-nodes.md)
+- [Snapshots that resume](resumable-snapshots.md)
+- [Replicated events](replicated-events.md)
+- [The group version](group-version.md)
+
+## Storage and memory
+
+- [Apply and RocksDB](store.md)
+- [Row and key format](row-and-key-format.md)
+- [Flushes that claimed more than was on disk](flush-atomicity.md)
+- [Writing a backlog with several threads](parallel-apply.md)
+- [Applying an entry of any size](large-entries.md)
+- [Thousands of tables](many-tables.md)
+- [Reading and writing table files in Java](table-files.md)
+- [The unique-key filter beyond 125 million keys](unique-key-filter.md)
+- [One memory budget for each node](memory-budget.md)
 - [The cost of a cache miss](cold-reads.md)
 - [Asynchronous reads on the event loops](asynchronous-reads.md)
 - [Statements that wait for the disk on their event loop](suspended-statements.md)
 - [Warm caches after a cut-over, a promotion and a restart](warm-caches.md)
-- [Why writes collapse at 10 million rows on one machine](collapse-at-10-million-rows.md)
-- [Collation keys](collations.md)
-- [The commit path and the failover gap](commit-path.md)
-- [The cost of compactions](compaction-cost.md)
-- [Finding nodes that differ](consistency-check.md)
-- [Comparing indexes with rows, without lookups](sequential-check.md)
-- [Where a conversion gets its version](conversion-version.md)
-- [What the fixes of 0.2.0 cost](cost-of-0.2.0.md)
-- [Parsing DDL](ddl-parser.md)
+
+## Disks and compactions
+
 - [One policy for the disk](disk-budget.md)
 - [One scheduler for background disk I/O](disk-scheduler.md)
 - [Stalls of a cold primary's disk](disk-stalls.md)
+- [The cost of compactions](compaction-cost.md)
+- [A bulk load runs at the speed of its compactions](bulk-load-backlog.md)
+- [Why writes collapse at 10 million rows on one machine](collapse-at-10-million-rows.md)
+
+## Building a shadow table
+
+- [Node-local backfill against rows copied through the log](backfill-through-log.md)
+- [Every node builds everything, or nodes share the scan](shared-build.md)
+- [The shadow table build](shadow-build.md)
+- [A build in which every minute looks alike](range-pipeline.md)
+- [Tables larger than memory](large-tables.md)
+- [Build tasks without a store, and what a row still costs](build-tasks.md)
+- [The cost of a row in a JVM's first build](build-cost.md)
+- [A build in a worker process](build-worker.md)
+- [What a restarted node waits for before its build continues](restarted-builds.md)
+- [Verifying the writes that follow a read-back](write-verification.md)
+- [Where a conversion gets its version](conversion-version.md)
+- [Numbering the rows for a new AUTO_INCREMENT column](row-numbering.md)
+
+## Controlling migrations
+
+- [Migration control and the cut-over](migration-control.md)
+- [Which nodes build when](build-order.md)
+- [A left-out node that keeps applying](left-out-node.md)
+- [Reverts, notes, KILL and repeated ALTER TABLE statements](alter-statement-outcomes.md)
 - [The time estimate of a dry run](dry-run-estimate.md)
-- [The durable log](durable-log.md)
-- [Acknowledging a write before it is applied](early-acknowledgement.md)
+- [Decisions without message text](typed-migration-reports.md)
+- [Rollouts without a leader](rollouts.md)
+
+## Pacing and scheduling
+
+- [Pacing a build by the write tail](build-pacing.md)
+- [The bursts at a migration's start and cut-over](migration-bursts.md)
+- [Keeping background work away from requests](background-scheduling.md)
+- [Floors of processor time for builds and compactions](processor-floors.md)
+- [Processor sets and priorities for request threads](thread-placement.md)
 - [How many SQL event loops run](event-loop-scaling.md)
-- [The seconds after a fault](failover-tail.md)
-- [How soon the sockets of a killed node close](death-signal.md)
-- [Detection time against false promotions](failure-detection.md)
-- [Fleet runs](fleet-runs.md)
-- [Status of 1,000 nodes](fleet-status.md)
-- [Flushes that claimed more than was on disk](flush-atomicity.md)
-- [The cluster file names a group's generation](group-generations.md)
-- [The group version](group-version.md)
+- [Overload](overload.md)
+- [Admission control](admission-control.md)
+
+## SQL
+
+- [One grammar instead of Druid](sql-parser.md)
+- [Parsing DDL](ddl-parser.md)
+- [SQL execution](sql-execution.md)
+- [One class admits a statement's tables](statement-admission.md)
+- [The memory of statements](statement-memory.md)
+- [Joins and subqueries](joins.md)
+- [Foreign keys](foreign-keys.md)
+- [Row locks and pending images](sql-locking.md)
+- [Range locks](range-locks.md)
+- [Table locks, metadata changes and switchovers](table-locks.md)
+- [CHECK constraints and generated columns](stored-expressions.md)
+- [Collation keys](collations.md)
+- [Regular expressions](regular-expressions.md)
+- [SET columns](set-columns.md)
 - [Tables without a primary key](hidden-primary-key.md)
-- [Checking the promises from client histories](history-checking.md)
+- [The CPU time of a SQL request](request-cost.md)
+
+## Routers and clients
+
+- [Router: exactly-once statements across failovers](router.md)
+- [The latency that a router adds](router-cost.md)
+- [Reads leave a congested replica](read-balancing.md)
+- [Client authentication](client-authentication.md)
+- [Router cost and sysbench](client-performance.md)
+
+## Consistency and recovery
+
+- [Finding nodes that differ](consistency-check.md)
+- [Comparing indexes with rows, without lookups](sequential-check.md)
+- [One function decides what a node may do](node-eligibility.md)
+- [Repairing a damaged table file](table-repair.md)
+- [A recovered or restored group waits for a majority](pending-members.md)
+- [The cluster file names a group's generation](group-generations.md)
+- [The lineage of a group](lineage.md)
+
+## Import, binary log and archive
+
+- [Import from a running MySQL server](import.md)
 - [What the completion of an import must show](import-completion.md)
 - [DDL on the source during an import](import-ddl.md)
 - [Waits and retries of an import](import-waits.md)
-- [Import from a running MySQL server](import.md)
-- [Foreign keys](foreign-keys.md)
-- [Joins and subqueries](joins.md)
-- [Applying an entry of any size](large-entries.md)
-- [Tables larger than memory](large-tables.md)
-- [Large transactions and false promotions](large-transactions.md)
-- [A left-out node that keeps applying](left-out-node.md)
-- [Which nodes build when](build-order.md)
-- [The lineage of a group](lineage.md)
-- [The load generator](load-generator.md)
 - [Reading committed entries later](log-history.md)
-- [The speed of the main job](main-job-speed.md)
-- [Thousands of tables](many-tables.md)
-- [One memory budget for each node](memory-budget.md)
-- [Migration control and the cut-over](migration-control.md)
-- [Modules](modules.md)
-- [Overload](overload.md)
-- [Admission control](admission-control.md)
-- [Writing a backlog with several threads](parallel-apply.md)
-- [MySQL, gh-ost and etcd on the same machine](peers.md)
-- [A recovered or restored group waits for a majority](pending-members.md)
-- [Process start and idle memory](process-start.md)
-- [Floors of processor time for builds and compactions](processor-floors.md)
-- [Range locks](range-locks.md)
-- [A build in which every minute looks alike](range-pipeline.md)
-- [Regular expressions](regular-expressions.md)
-- [Replicated events](replicated-events.md)
-- [Replication protocol](replication-protocol.md)
-- [The CPU time of a SQL request](request-cost.md)
-- [What restarted nodes cost a bare majority](restart-cost.md)
-- [What a restarted node waits for before its build continues](restarted-builds.md)
-- [Snapshots that resume](resumable-snapshots.md)
-- [Nodes that return during a long copy](returning-nodes.md)
-- [Rollouts without a leader](rollouts.md)
-- [The latency that a router adds](router-cost.md)
-- [Router: exactly-once statements across failovers](router.md)
-- [Row and key format](row-and-key-format.md)
-- [Numbering the rows for a new AUTO_INCREMENT column](row-numbering.md)
-- [The main job and the long copy on separate machines](separate-machines.md)
-- [SET columns](set-columns.md)
-- [The shadow table build](shadow-build.md)
-- [Every node builds everything, or nodes share the scan](shared-build.md)
-- [Making the simulator find bugs](simulation.md)
-- [Reads leave a congested replica](read-balancing.md)
-- [Slow primaries and slow replicas](slow-nodes.md)
+- [The binary log](binary-log.md)
+- [The archive](archive.md)
+
+## Many groups
+
+- [Fleet runs](fleet-runs.md)
+- [Status of 1,000 nodes](fleet-status.md)
 - [The small profile: false promotions, memory and idle CPU](small-profile.md)
-- [Why the rounds of a long `bench faults` run slowed](soak-slowdown.md)
-- [SQL execution](sql-execution.md)
-- [Row locks and pending images](sql-locking.md)
-- [One grammar instead of Druid](sql-parser.md)
-- [One class admits a statement's tables](statement-admission.md)
-- [One function decides what a node may do](node-eligibility.md)
-- [The memory of statements](statement-memory.md)
-- [Apply and RocksDB](store.md)
-- [CHECK constraints and generated columns](stored-expressions.md)
-- [Reading and writing table files in Java](table-files.md)
-- [Table locks, metadata changes and switchovers](table-locks.md)
-- [Repairing a damaged table file](table-repair.md)
-- [Processor sets and priorities for request threads](thread-placement.md)
+- [Process start and idle memory](process-start.md)
+
+## Measurements
+
+- [Timings after release 0.2.0](timings.md)
+- [The headline runs and the long copy of release 0.3.0](headline-runs.md)
+- [The speed of the main job](main-job-speed.md)
 - [Where the time of the main job goes](time-breakdown.md)
 - [The build's process and the threads' processors, on separate machines](worker-and-placement.md)
-- [Timings after release 0.2.0](timings.md)
-- [Decisions without message text](typed-migration-reports.md)
-- [The unique-key filter beyond 125 million keys](unique-key-filter.md)
+- [The main job and the long copy on separate machines](separate-machines.md)
+- [What the fixes of 0.2.0 cost](cost-of-0.2.0.md)
+- [The baseline](baseline.md)
+- [MySQL, gh-ost and etcd on the same machine](peers.md)
+- [Figures of earlier code](earlier-figures.md)
+
+## Tests and project structure
+
+- [The load generator](load-generator.md)
+- [The cold benchmark](cold-benchmark.md)
 - [Where a write waits](write-phases.md)
-- [Verifying the writes that follow a read-back](write-verification.md)
-- [Seconds without writes after the loss of a zone](zone-loss.md)
+- [Checking the promises from client histories](history-checking.md)
+- [Why the rounds of a long `bench faults` run slowed](soak-slowdown.md)
+- [Modules](modules.md)

@@ -113,3 +113,19 @@ A review then cut the objects of an updated row from ten to seven, and built ent
 On a quiet machine with 16 cores, one run each, the longest gaps beside 100,000 rows were 227 and 494 ms, with pauses of at most 58 ms. **So collections are not most of that gap,** as we had guessed.
 The replication and fsync of the one large entry are the suspect. With `-XX:NewSize=32m -XX:MaxGCPauseMillis=30` the gaps were 294 and 197 ms. Such a young generation might also avoid the evacuation failures, but was not tried on two cores or under the main job.
 A longer timeout after recent stalls needs no new message, since replicas measure silences, but it would break the 1,450 ms that `PromotionScenarioTest` requires.
+
+## Rules and constants at commit 76fbdddb
+
+A node refuses statements with error 1637 (SQLSTATE HY000) once more than 2,048 have waited over 50 ms for 1.5 s, or for up to 10 s after a stall. It then admits at least 82% of what it completed
+meanwhile. Reads and writes have separate limits. A refused statement had no effect, and its connection and transaction stay open. Retry it after a random pause.
+`-Dquorate.overload.max.concurrency=N` in the nodes' `QUORATE_JAVA_OPTIONS` replaces that number: down to 512 to protect smaller pools, or higher for a bulk load with more connections.
+
+These never get that error:
+
+- Any statement on a node with at most that many sessions, or in the first 15 s after a node's start or a change of the primary.
+- A transaction after its first statement, and a session that holds a lock.
+- Statements without user tables, such as `KILL` and `SHOW PROCESSLIST`; DDL; imports.
+- Statements above 8 KiB, such as batch inserts. They wait in order, so that only 2 MiB of them, or four, delay point requests.
+
+A node cannot see requests that wait in an application's pool, so give that wait a short timeout. A refusal also costs a quarter to half of a point write. From about twice the capacity in point requests,
+refusals no longer empty a pool's queue; the node then keeps its throughput, and refuses only intermittently.

@@ -46,3 +46,34 @@ durable, and its replay would skip the cut-over.
 number that the primary's build scanned, so a statement that a router repeats gets it too. `CopyAlgorithm` decides whether MySQL would
 report it. A change that needs no build here, such as `INT` to `BIGINT`, still reports 0: counting would add a scan of the whole table to a
 change that otherwise takes one log entry.
+
+## Rules and constants at commit 76fbdddb
+
+An `ALTER TABLE` from a SQL client returns when its migration ends. The migration continues if the
+client disconnects, and an identical statement attaches to it while it is unfinished, unless a migration
+queued behind it undoes the change; the statement is then queued too. If its time zone or default database could change the
+result, it gets error 3572 instead. `KILL` of the statement that started it,
+which the `mysql` client sends on Ctrl-C, cancels it with error 1317 unless the cut-over came first. A killed statement that had only
+attached gets error 1180, and the migration continues.
+If the primary steps down, a direct client gets error 1180 with the migration id; through a router
+the statement keeps waiting. `SHOW MIGRATIONS` lists the migrations, with progress on the primary.
+
+`ALTER TABLE` from a SQL client rounds, unless it attaches to a migration that does not. It gets MySQL's notes 1265 and 1292, from a scan that the primary makes beside the build; it can
+miss rows that are written meanwhile. If a router moves the statement to a node that has already cut over, there is one note for each
+column that may have been rounded.
+
+`revert` is refused if the change dropped a column other than a generated one or may have changed values, or if the table has
+changed since; revert the later migrations first. If `ID-revert` was reverted, revert `ID-revert-revert` instead of `ID`.
+
+Without `--accept-data-loss`, a revert loses no later write: a row does not fit if a value would be rounded, or if an added column has another value
+than the migration gave the existing rows. That check makes the revert of `ADD COLUMN` a rewrite. The numbers of an added `AUTO_INCREMENT` column always need the option.
+
+A revert keeps the `AUTO_INCREMENT` counter, unless `AUTO_INCREMENT=N` or another column has taken it beyond the range of the restored column. It then
+continues above that column's largest value and every id in its range that it has generated, and a later widening raises the counter above every generated id that the new type can store. If those reach the end of that type, the widening gets error 1467.
+`AUTO_INCREMENT=N` permits the reuse of the ids from N on. If inserts
+have taken the counter beyond the range, or it was set before group version 3, it stays, and an insert that needs an id gets error 1467 until `ALTER TABLE t AUTO_INCREMENT=N`.
+
+Migrations of different tables run together. Those of one table run in submission order, and each
+is checked against the table only when its turn comes, so it may use a column that an earlier one
+adds. `DROP`, `TRUNCATE` and `RENAME TABLE` on a table with an unfinished migration get error 3572. A queued migration
+rolls back with error 1146 if an earlier one renames its table.

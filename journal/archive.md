@@ -68,3 +68,23 @@ I had assumed that writing a segment costs a few milliseconds. Two things made i
 | Encryption in updates of 1 KiB (095357c9) | 24 to 48 ms | HotSpot uses the AES-GCM intrinsics only in hot methods. A warm-up with 20,000 messages of 256 bytes did not help. |
 
 The lag at that load has not been timed since; at 3,000 writes/s it was 2.2 s even before. Nor has the main job been run with an archive.
+
+## Rules and constants at commit 76fbdddb
+
+`archive status` shows the range up to the last archived entry; while an idle group runs, any later time can be restored too.
+The primary uploads the log every 2 s. A replica uploads the base backups at the pace of the disk scheduler, and only
+the table files that its previous backup lacks. In a group of one node, that node does.
+
+primary's clock, and `--until latest` all that the archive has. A time needs an offset, such as `Z`, `UTC` or `+0100`. `--table` is the name that the table had at that point. The database of `--as` must exist.
+A point at which an import had written only a part of the table or of a transaction is refused.
+
+The new table has the indexes, `CHECK` constraints and `AUTO_INCREMENT` counter of that point. A constraint whose name is in use gets another.
+**It has no foreign keys, and a name that one refers to is refused.** The command names each constraint that it has renamed or left out.
+
+| Situation | Effect |
+|---|---|
+| The archive is unreachable | Writes continue. `quorate status --problems` and `quorate_archive_errors` report it, and `quorate_archive_lag_seconds` rises. The nodes keep the log within the budget of the binary log, and the primary catches up later. A replica uploads what the primary's log lacks. |
+| The outage outlasts that budget on every reachable node | The archive has a gap, and a new base backup follows at once. `archive status` lists the times that can be restored. |
+| The point is in a gap, or outside the archive | Exit code 3, with the times that can be restored |
+| An object is damaged or missing | Exit code 1 with its name, and nothing is restored. An earlier base backup replaces a damaged one if the log continues it. Delete a damaged object under `files/`, or later backups may share it. |
+| A node's disk is almost full | It abandons its base backup, and another replica takes over. |

@@ -54,3 +54,20 @@ The kernel destroys a killed process's contexts before it closes its sockets, an
 ## Not tested
 
 AArch64, where only the blocking reader is used because the build has no native `epoll` transport, and a real seccomp profile.
+
+## Rules and constants at commit 76fbdddb
+
+Reads by primary key first try the row cache (`store.cache`). Apply writes every row through it before it publishes the
+snapshot, so a hit is exact; an older snapshot falls back to RocksDB. A full cache admits a row only at its second miss, so scans
+do not evict hot rows, and `node.memory` sizes it. Apply also maintains a Bloom filter for each unique
+index that takes many inserts, which spares the primary most seeks. A replica keeps those of at least 500,000 keys for its promotion.
+
+While a node is disk-bound, rows and short ranges are read by *lookups*, which never block. A lookup merges the keys of the unflushed writes
+(`store.unflushed`), which apply then records, with a listing of the table files (`store.sst`), and reads each missing block asynchronously. A
+background thread renews the listing. A failed or corrupt read is repeated through RocksDB on a worker thread, which alone marks damage.
+
+A statement that needs a pending lookup is suspended, and then runs again with its snapshot and the results (`transaction.StatementReads`). The rows of a range or
+an `IN` list are fetched together. A write reads without holding its lock, and uses the result only if nobody has written the key since. Scans of over 100 entries and
+locking reads of a range move to a worker. A node is disk-bound from 10% slow reads on, until probes find the page cache sufficient again.
+
+After a cut-over, a miss converts the row that is still cached in the old layout, unless its key has changed or been written, or the conversion has expressions. The build has already cached the new index and filter blocks. A restart reads the hot rows back.

@@ -102,3 +102,27 @@ snapshots, because nothing else changes under the lock, and error 1236 if they h
 - `AbsenceIT` waits for the smallest log, so its cluster sets `binlog_retention_hours: 0`.
 - `MysqldumpIT` resets the GTIDs of MySQL before each case, because a dump of a group now sets `gtid_purged`, which must not overlap.
 - `FullDiskIT` waits between cases until earlier data is gone. It now shrinks the disks first, so the retained log must yield.
+
+## Rules and constants at commit 76fbdddb
+
+| In the group | In the log |
+|---|---|
+| A transaction | The net change of each row, ordered so that a unique key is released before it is taken. A change of the primary key, and one row of each cycle of exchanged keys, is a deletion and an insertion. |
+
+A migration that adds an `AUTO_INCREMENT` column ends the stream with error 1236 if MySQL could number the rows
+differently: after concurrent writes out of key order, or with several rows and no key. Take a new snapshot then.
+
+### Positions
+
+| Statement or variable | Result |
+|---|---|
+| `SHOW BINARY LOG STATUS`, `@@gtid_executed` | The node's position. After `START TRANSACTION WITH CONSISTENT SNAPSHOT`, exactly that of the snapshot, also on a replica and without a lock. |
+| `SHOW BINARY LOGS`, `@@gtid_purged` | What this node retains. Only the last file's size is exact. |
+| `@@server_uuid`, `@@server_id` | The same on all nodes of a group |
+| `@@gtid_mode`, `@@log_bin` | `OFF` for the roles `reader` and `writer`, which get error 1227 from the statements and the protocol |
+
+- A node serves 16 streams. One of them at a time holds a transaction above 2 MiB. If its client is slow while others wait, the rest goes to a temporary file; without space for that, it delays them for up to 60 s.
+- A node that has installed a snapshot has only the files that start after it. Until the next one, it also refuses `SHOW BINARY LOG STATUS`.
+- Each transaction depends on the previous one, so a MySQL replica applies them with one thread.
+- `SHOW BINLOG EVENTS`, `SHOW REPLICAS`, `PURGE BINARY LOGS`, `FLUSH LOGS` and semisynchronous replication are not supported.
+- Under `FLUSH TABLES WITH READ LOCK`, the position gets error 1236 while an import is within a large transaction, or if two imports have no common one. Try again.

@@ -65,3 +65,38 @@ One run each, so they show no difference in rate. The first two had 3 million ro
 
 `BuildOrderScenarioTest` runs each order in the simulator, and the random runs use all three. `CutOverDeciderTest` asserted that a replica without lag gets 5%;
 it now asserts that bound for a lagging replica, and the new one for a current replica.
+
+## Rules and constants at commit 76fbdddb
+
+1. A majority, the primary included, must be ready. If the primary's build has failed, or for
+   15 s it stays more than 15 s (or twice the time that the majority took, if longer) behind a ready majority, it
+   switches over to a ready node. An apply lag of 250 ms on the primary, as from a large write, restarts
+   the 15 s, for up to 5 minutes. A started build that makes no measurable progress causes a switchover after 2 minutes, and any
+   other 5 minutes after the tolerated delay. If a node refuses the role, the next ready one is tried. A migration starts no switchover in its first 2 s on a primary.
+   Nodes that conflicts block count as ready for this, even under a postponement, because only a primary confirms a conflict.
+2. The other nodes get a grace period of half the elapsed time, or of 5% with an apply lag of 1 s or more; at least 2 s and at most 60 s. There is
+   none for a node that is unreachable, that cannot finish within it, or whose apply lag exceeds its remaining time. A node without
+   an estimate gets 100 ms, and one that fails during its period 1 s.
+3. The primary asks the nodes to confirm that they are still ready.
+4. It holds new writes to the table, gives open write transactions 10 ms, checks that no conflict
+   has appeared, commits the cut-over entry and releases the writes. Reads never wait.
+   If no row can conflict, as when a change only widens numbers and adds columns or plain indexes, the entry follows the last write without that check, which saves a round trip.
+   A transaction above 8 MiB is applied before the hold begins. If the entry cannot be appended within 500 ms, the primary
+   releases the writes. Before it tries again, it measures how long the table's commits take without a hold, and adds twice that to the 500 ms, up to twice the previous limit.
+
+Held autocommit statements and prepared statements continue on the new layout. So does a
+transaction that has only read the table, if its snapshot was taken while the node was ready. Any
+other transaction from before the cut-over gets the retryable error 1213, unless only metadata changes.
+
+The migration rolls back once the builds of a majority have been `failed` for 5% of the elapsed time. If only unreachable nodes could complete
+the majority, the failed builds start once more. If they fail again, `show` says so, and it rolls back after 5% of the elapsed time, and at least 5 s.
+To wait for those nodes instead, `pause` it.
+
+Every node builds at the same time, and a failover prefers the most advanced build among equally current nodes. To spare the primary, add `-Dquorate.build.order=ORDER` to the nodes' `QUORATE_JAVA_OPTIONS`.
+Do so only if all clients use routers, because a switchover closes direct connections. The former primary is usually left out of the cut-over.
+
+| Order | For a table of a million rows or more, without a row limit or a postponement, from group version 4 |
+|---|---|
+| `all_nodes` | The default. |
+| `early_switchover` | The first ready replica becomes the primary, unless the primary is nearly ready. |
+| `replicas_first` | The same, and the primary builds only if the replicas cannot form a ready majority, have conflicts, or refuse its role. |

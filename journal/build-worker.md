@@ -112,3 +112,14 @@ has to spare, which the idle class does without a policy.
 
 It has not won the main job on one machine: the rate is half, and the ratio was better only in the prototype's runs. It stays on because validity comes before rate, and a build in the node met the ratio at no speed
 ([background-scheduling.md](background-scheduling.md#how-strictly-to-pace)). Decide again with alternating runs on separate machines, with `-Dquorate.worker.min.table.mib=999999` for the node.
+
+## Rules and constants at commit 76fbdddb
+
+- **A worker process runs the tasks** of a table of 4 GiB or more, in Linux's idle class (`migration.worker`). The node's JVM cannot use that class, because a
+  preempted thread delays its safepoints. The node keeps capture, ingestion, the RocksDB sample and every decision, and can run any task itself. It
+  does so for an urgent build, after a failure, and whenever the worker delivers less than a tenth of the node's processors, at most 0.6 (`TaskDispatcher`).
+- **The scan begins** after the build's first flush if it has a worker or is under load, because until then only RocksDB's iterators can read the table. Under load each node also waits for a random time of up to 1.2 s.
+
+- Leave it in the node's control group, because the idle class ranks threads only within one group.
+- The node kills it while the two exceed 110% of the budget with the smallest row cache. The kernel kills it first when memory is short. Under systemd that needs `OOMPolicy=continue`, which the unit has.
+- `-Dquorate.worker.min.table.mib=N` in `QUORATE_JAVA_OPTIONS` changes the threshold. The small profile has no worker.

@@ -28,3 +28,9 @@ One run each, and on different hosts.
 | 12 million rows, one machine | 96 | 95; 85 | 9; 24, against 19 |
 
 On one machine it shows no gain. Only the primary's backlog counts, so a slower replica can still fall behind, and an import is not limited. The main job at 10 million rows in memory has not been run again.
+
+## Rules and constants at commit 76fbdddb
+
+- **Flushes and compactions are spread out** during a migration, and while they delay fsyncs (`platform.CompactionPacer`). Their rate is then three times the applied bytes, at least 32 MiB/s, and doubles
+  for every 30 s in which it is used up. A build lets level 0 of the old rows and of its own keyspaces reach eight files instead of four (`store.CompactionDeferral`).
+  From seven files in a level 0, the primary spaces its replies to commits of 16 KiB or more, to between 48 and 4 MiB/s (`store.BulkWriteLimiter`).

@@ -55,3 +55,21 @@ protected no one. And a client that refuses to send its password to an unverifie
 
 The listener computes both `mysql_native_password` answers from the password and forgets it. Stored hashes and relay messages are
 unchanged, so it works beside nodes of 0.1.0. It costs those clients one more round trip, and without TLS the RSA key.
+
+## Rules and constants at commit 76fbdddb
+
+A recorded login is not valid on another connection. A node computes the slow hash at an account's first login and remembers
+the result.
+
+| Client's plugin | It sends |
+|---|---|
+| `mysql_native_password`, which the server proposes | Hashes of the password, one of them with the connection's random nonce |
+| `caching_sha2_password`, which `COM_CHANGE_USER` to another user always uses | The password over TLS. Without TLS it is encrypted with the nonce and the server's RSA key, which needs `--get-server-public-key` or `allowPublicKeyRetrieval=true` |
+
+**A client that does not verify the server's certificate can give its password away.** Whoever impersonates the server can ask it
+to switch plugin and send the password, as with MySQL.
+
+A denial takes 250 ms. Each node lets a client address try 10 different wrong passwords for a user, and then one every 6 s.
+Beyond that, new logins of that user from that address get error 3955, whatever their password. Repeating one wrong password
+does not count again, and open sessions are unaffected. Clients behind a TCP load balancer share its address.
+`quorate_sql_denied_logins_total` counts the denials.

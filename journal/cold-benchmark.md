@@ -65,3 +65,29 @@ would save a load, but its faults would leave that group with a dead node. `long
 - A timed-out run hung in its own cleanup. The interrupted `ALTER TABLE` looked like a statement that a fault had lost, and was sent again without end.
 - A range with fewer than two samples reported a rate of 0. A slow scrape on a loaded machine showed it; such a range now extends to the nearest samples.
 - The timeline counted each interval's completions by scanning back for the longest latency, which is quadratic in an overloaded run. It now takes one pass.
+
+## Rules and constants at commit 76fbdddb
+
+With `--cold`, `main-job`, `load`, `long-copy` and `replica-delay` evict each node's table, build and snapshot files from the page cache once a
+second, from the warm-up until the load ends. The log stays cached. It needs no privileges. Choose `--rows` so that the table, at about
+270 bytes a row, is far larger than the node's own caches.
+
+- It needs a temporary group with `--node-memory`, or a supervised one whose cluster file has `node_memory`. It refuses tmpfs, ramfs and ZFS.
+- `eviction` in the report has the bytes that a node had cached just before an eviction (from Linux 6.5), and the time that evictions took.
+- To limit a node's page cache on a separate machine instead, run its supervisor in a control group, and omit `--cold`.
+
+| Field | Content |
+|---|---|
+| `outcome` | `completed`, `timed_out` or `control`. `rows_per_second` is `null` unless the migration completed. |
+| `write_phases_before`, `write_phases_during` | The mean time in each phase on the primary, of all traced writes and of the slowest 1%. The client's latency also includes its wait for a connection. `null` for 0.2.0, or without a traced write. |
+| `phases` | For each node, the seconds until it finished its backfill and its merge, was ready, and served the new layout; and its last phase and progress. The primary is asked four times a second. |
+| `nodes` | For each node of a temporary or supervised group, with its child processes: CPU use and write rate before and during the migration, and the peaks of memory, file size and compaction backlog |
+| `nodes[].disk_reads_before`, `disk_reads_during` | Reads and bytes past the page cache, a second and for each statement that the node answered. They include apply, compactions and the build. `bench load` has them as `disk_reads`. |
+
+Linux counts only bytes for a process, so a node's number of reads is that of its block device times its share of the device's
+bytes. That is exact if the node has its own disk, and otherwise an estimate.
+
+### Timeouts
+
+At `--timeout`, or after six hours of migration, the load stops. The run then reports its latencies, the completed load and each node's progress, and
+is not valid. The table is not verified, and later runs are skipped. A migration in a running group continues.

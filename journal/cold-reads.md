@@ -12,7 +12,7 @@ thread, which blocks in one `pread` after another. The target is at most 25 µs 
 
 ## Method
 
-`ReadBenchmark` ([development.md](../docs/internals/development.md#measure-cold-reads)) has 4.2 million rows in 1.2 GB, after 1.3 million writes of the main job's mix.
+`ReadBenchmark` has 4.2 million rows in 1.2 GB, after 1.3 million writes of the main job's mix.
 The rows lie in six sorted runs: three files in level 0 (11 MB), and levels of 23, 84 and 879 MB. `by_customer` has five. Caches and memtables are scaled
 from 32 million rows and 2 GiB. Half of the keys are Zipf, and 10% of the requests are ranges of up to 10 rows, so a request returns 1.75 rows. Every result is checked.
 The blocking path makes 1.67 disk reads a request, as it did in the group.

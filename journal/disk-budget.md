@@ -81,3 +81,37 @@ had caught up without a snapshot. Until it served reads, it applied about 1.2 mi
 
 Apply is the limit, at an estimated 150,000 entries/s. That is just the rate at which catching up at 30,000 writes/s takes a
 quarter of the absence. The run took 18 s, or 65,000 entries/s; it has not been repeated on an idle machine.
+
+## Rules and constants at commit 76fbdddb
+
+Other programs can take the reserve. A node with over 1 MiB of data therefore also preallocates `tables/space-reserve`, of the size of its
+memtables (16 to 256 MiB) but at most an eighth of the reserve, and releases it for each flush on a full disk. `DROP` and `TRUNCATE` then
+still free space, unless that program takes the released space at once.
+
+### When space runs low
+
+| Free space, in reserves | The node |
+|---|---|
+| Below 2 | Trims the log that absent members need; a running member may still lack up to one reserve of it. Then it releases files that only outgoing snapshots hold, and compacts deleted rows. |
+| Below 1.5 | Pauses its builds, and deletes spare log segments. `quorate status` reports `disk almost full`. |
+| Below 1.25, for 5 s | Deletes one unfinished build every 5 s. They start again when they fit. Avoids the primary role if a majority has two reserves free. |
+| Below 1 | Counts as full. |
+
+For the last two, up to a quarter of a reserve that a running compaction holds counts as free.
+
+| Full nodes | Result |
+|---|---|
+| So many that no reachable majority has space | A transaction that inserts or updates rows is rolled back at its commit, with error 1021. Reads, `DELETE`, `TRUNCATE`, `DROP` and `migration cancel` work. Writes resume by themselves once space is free. |
+| Fewer | The group continues. A full primary switches over once a majority has two reserves free, and refuses growth otherwise. Below half of its reserve, a replica receives no writes and serves no reads. Enlarge its disk, and it catches up without a restart. |
+
+A transaction needs space for its log entry, and for its uncompressed rows and index entries in the table and in a running
+build. From 4 MiB on, it needs the latter twice. A build's new generated column counts with the length of its result if that follows from its operands' lengths, and otherwise with its declared size, up to 3,072 bytes more than its operands.
+
+A `DELETE` logs the rows that it removes, and writes a tombstone into each index. If these do not fit in the reserve, it gets error 1021 too: add a `LIMIT`, and retry once the earlier deletions are compacted.
+On a full disk, a series of deletions may take an eighth of the reserve in each half second.
+
+A compaction waits if it could leave less than a quarter of the reserve, and a scan or another compaction will return space. A scan
+keeps the table files that it began with, so end long reads to get the space of deleted rows back.
+
+A cursor copies its result to the temporary directory, and gets error 1021 if that would leave less than an eighth of the small profile's
+reserve free there. If the data shares that file system, open cursors count as used space.

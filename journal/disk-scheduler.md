@@ -121,3 +121,9 @@ Four idle-class processes created, wrote, renamed, synced and deleted files in t
 ## Not scheduled
 
 The deletion of whole directories (replaced tables after a snapshot, released checkpoints), the zeroes of new log segments, which have a pace of their own, and the reads of the background consistency check.
+
+## Rules and constants at commit 76fbdddb
+
+- **One scheduler shares the disk** (`platform.IoScheduler`). Builds, snapshots and backups draw credit from one rate, in requests of 128 or 256 KiB. The rate rises while
+  the log's fsyncs and cold reads stay near their usual means, and otherwise falls, to 32 MiB/s, or to 8 while fsyncs take many times as long.
+  Cold reads fill at most half of the device's queue (`ReadDepthLimit`). Log segments and a build's large files are freed in paced steps (`FileDeleter`).

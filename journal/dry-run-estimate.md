@@ -67,3 +67,10 @@ Estimated / actual seconds in new runs of the same command. The first change has
 
 A first estimate is now 1.4 to 2.4 times the actual time, and a later one 0.5 to 1.3 times. The estimate knows nothing of a
 slow disk, a load of reads alone, or other groups on the host until a build has been measured.
+
+## Rules and constants at commit 76fbdddb
+
+Run a dry run under the load that the migration will meet. It computes the time from the table's size and the indexes to
+build, at the speed of the primary's last unthrottled build at a similar write rate. Until the process has run such a build,
+it assumes all workers below 100 writes/s, and above that the 0.6 processors that pacing always leaves. The
+[journal](dry-run-estimate.md#check) compares estimates with measured times.

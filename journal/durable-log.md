@@ -32,3 +32,23 @@ caused the write tail, and spread each over up to a second. At peak load, fsyncs
 (eight runs) to 17 to 150 (four runs), and write p99 from 7.3 to 15.0 ms to 6.2 to 11.2 ms. The runs also differed in
 other options and in host noise, so the gain is not established. The remaining slow fsyncs come in bursts of about a
 second, which fits RocksDB flushes.
+
+## Rules and constants at commit 76fbdddb
+
+An unreadable sector counts as damage if it persists while the rest of its disk is readable. Otherwise the node does not start, and
+changes nothing. A node whose apply has stopped on damage exits after 30 s without a primary, because a restart may clear a read error.
+
+A failed fsync stops the node. The next start writes the end of the log and the state record again, so it needs no reboot.
+ If another program takes the disk reserve, the log
+waits for space and a primary steps down; if the tables cannot be
+written either, apply waits too. The node stops if writes still fail after a minute with 512 MiB free.
+
+| | Standard profile | Small profile |
+|---|---|---|
+| Segment | 16 MiB | 4 MiB |
+| Log after which the tables are flushed | 96 MiB | 32 MiB |
+| Processor time of apply after which they are flushed | 10 s | 10 s |
+
+Unapplied entries are never trimmed; disk-space.md says which applied ones stay. A start reads every
+header and the unapplied entries of the last 10 segments. Damage in an earlier unapplied segment stops the node when apply
+reaches it, and the next start scans the whole log and repairs it from peers.

@@ -44,3 +44,11 @@ the transaction, whose check ran on the replication thread.
 `CommitReplies` now decides alone, from the entry's table headers. At a step-down it acknowledges every committed write that
 apply cannot reject. Failing the rest at once would turn each DDL statement during a switchover into an unknown outcome, so
 they get one more second.
+
+## Rules and constants at commit 76fbdddb
+
+4. When a majority has fsynced an entry, the primary replies, and each node's apply thread writes it to RocksDB. The
+   images stay pending until then, and a statement that reads or scans applied data first waits for every write that
+   was acknowledged before it began. If apply is more than 150 ms late, replies wait for it, unless one large entry is the cause.
+5. A primary that steps down acknowledges its committed writes and reports the others as unknown. A request that still
+   waits for its apply one second later gets error 1180 if it has an entry in the log, and otherwise 1290.

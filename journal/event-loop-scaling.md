@@ -84,3 +84,9 @@ for everything. **The target cannot be met with one packet for each request on t
 | Reusing RocksDB iterators within a snapshot; an idle one would pin obsolete files | 7% |
 | A cache of index ranges, which uniform keys would rarely hit | 17% |
 | `io_uring`, which saves the entry into the kernel but not TCP or the wake-ups | About 4% |
+
+## Rules and constants at commit 76fbdddb
+
+A node has up to 12 SQL event loops, and keeps only as many active as stay about 70% busy, or 50% during a migration, and at least two. A direct connection
+moves to an active loop between two commands. A loop that is saturated for 100 ms activates all of them. Each loop submits its disk reads together, once an
+iteration, and finds their completions in its `epoll` set (`platform.BlockReader`).

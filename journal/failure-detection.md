@@ -59,3 +59,29 @@ quorate migration start "ALTER TABLE orders ADD KEY by_status (status, created_a
 All 32.4 million writes and 54 million reads completed, and the final comparison of all five nodes passed. The latency limits
 did not hold this close to saturation: p99 was 61 ms for writes, 52 ms for reads and 3.1 s for apply lag. The shorter timeout was
 not given such a run.
+
+## Rules and constants at commit 76fbdddb
+
+| Value | Meaning |
+|---|---|
+| `detection_ms` | From the old primary's last message until this node gave it up |
+| `own_stall_ms` | A pause of this node's replication thread in the last 10 s. If the old primary has none, look for packet loss |
+| `last_gc_ms` | Its last garbage collection in that time |
+| `cpu_pressure`, `io_pressure`, `memory_pressure` | The share of that time in which a task on its host waited for the resource |
+
+A primary asks for 1,350 ms during large transactions, and during bulk statements on a saturated host. It
+steps down if it applies nothing for 4 s; its log then gives that cause.
+
+| The primary | Timeout |
+|---|---|
+| Has the standard profile, and has been sending continuously for 1 s | 230 ms |
+| Any other | 450 ms |
+| Was silent in the last 30 to 60 s | At least three times that silence, up to 800 ms |
+| Announces long pauses, because large transactions or sorts hold over 3% of its heap | 1,350 ms |
+
+In a switchover the primary checks the target, refuses new writes, commits the accepted ones and nominates the target. It answers the
+queries that are still in flight once it has applied a commit index that the new primary has confirmed.
+
+A primary steps down when it sees a higher epoch, when no sufficient set is reachable (at once if connections are
+refused, otherwise after 900 ms, or 2.7 s if the group had only a bare majority), when its log cannot be written for lack of space (a disk that is only down to its reserve causes a switchover, if a majority has space), after 4 s without commit, fsync or apply progress,
+or when a read from the disk of its tables, made at least twice a second, has taken 4 s. One that is only slower than its peers switches over.

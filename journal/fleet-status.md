@@ -51,7 +51,7 @@ host, but 2.12 to 2.26 s and 9 CPU-seconds on the slowest.
 So the handshakes had to go. A coordinator has open connections and compiled code, and can ask the nodes anew for each
 request, which avoids the objection above. The command asks all coordinators at once, so a frozen one costs nothing, and
 ignores one that reaches at most half of the nodes. Its CPU time fell from 4.0 to 1.4 s. If every coordinator is frozen, the
-command waits 2 s before it asks the nodes itself. docs/performance.md has the times.
+command waits 2 s before it asks the nodes itself. [Earlier figures](earlier-figures.md#fleet) has the times.
 
 ## A busy client host
 

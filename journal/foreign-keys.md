@@ -61,3 +61,14 @@ Repairing after the copy was rejected: cascades on outdated rows would delete th
 
 These tests changed with the behavior: `AlterTableTest` and `DumpCheckerTest` no longer expect error 1235 for a foreign key, `DefinitionCodecTest` refuses format 5 instead of 4, and the refused key in
 `ImportFailureIT` now references another database.
+
+## Rules and constants at commit 76fbdddb
+
+This is a migration, also as a plain `ALTER TABLE`, and can have any other clauses. Once its build is ready, the primary looks up the
+parent of every row, and then follows the writes to both tables until the cut-over. `pause`, `throttle` and the pacing of builds apply, and a new primary continues where the last one was.
+
+Parents and children can be rewritten and reverted. Any other change of a key column must keep its values and collation.
+If it is generated, another type of an operand validates a child again, and gets error 1833 in a parent.
+Rename a key column in a statement that converts no other column (error 1846).
+Renaming or widening a referenced column or table changes the children's definitions too. Its cut-over waits for their migrations, and `RENAME TABLE` gets error 3572.
+A migration rolls back if a key that was created meanwhile needs what it drops or converts.

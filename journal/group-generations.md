@@ -48,3 +48,15 @@ So does the first start of a `--single-copy` restore in that state.
 | `RollingUpgradeIT` | A later recovery by the previous release was dated by an event. Both generations are now refused until the file names one. |
 | `GroupReportTest`, `GroupViewBuilder` | A node of another generation has no status in a view. |
 | `RelaySessionTest`, `AuthenticatorTest`, `PasswordHashTest`, `SecretProtectionIT` | Only routers before 0.2.0 relayed `caching_sha2_password` proofs, or took no reports of activity. |
+
+## Rules and constants at commit 76fbdddb
+
+| Situation | Effect | Remedy |
+|---|---|---|
+| A node holds another generation | It refuses clients with error 1290, and keeps its data. | Move its data directory away. To return to that data instead, stop the current nodes and run `group recover --from` it. |
+| Several generations are reachable, and no file names one, or two with the same counter are in use | Their nodes refuse clients. `quorate status` lists the group ids. | Set `generation` by hand, with a higher counter. |
+| The only member of a group restarts, and its file lists other nodes | It serves once a majority of them has answered, because one may name a later generation. | Start them, remove them from the file, or run `group recover` again. |
+| A router has sessions of a replaced generation | It closes them. | Clients connect again. |
+
+A replaced majority that has only outdated files, and reaches no node with the current one, **still serves** direct clients, and routers that know no later generation.
+Nodes of 0.2.0 report no generation to routers, so upgrade a node before you recover from it or restore to it.

@@ -25,3 +25,9 @@ The script `keyless.sql` compares order, metadata and errors with MySQL, and a q
 no declared key. They found three faults: `sql_safe_updates` refused a false predicate on a table without indexes, MySQL refuses even
 `ALTER INDEX ... VISIBLE` on the key that holds the rows, and `VALUES(c)` was ambiguous beside a row alias. `HiddenKeyIT` covers
 failovers, adding and dropping keys under writes, reverts, `group check` and backups.
+
+## Rules and constants at commit 76fbdddb
+
+If a change leaves a table with a hidden key, its existing rows keep their former key in that, on disk, until the table gets another key.
+A statement that also drops a column of the former key numbers the rows instead, which removes those values. If the column is dropped later,
+the table's next rewrite (`FORCE`) does so. Both need group version 3. If the table lost its key before that version or was imported without one, the first rewrite after any dropped column numbers the rows.

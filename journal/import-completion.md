@@ -10,7 +10,7 @@ cause: the completion inferred that the tables are equal from an earlier compari
 
 | Option | Result |
 |---|---|
-| Compare every row while the source is read-only | The default. It assumes nothing about the log. The downtime grows with the tables: see `docs/guide/import.md`. |
+| Compare every row while the source is read-only | The default. It assumes nothing about the log. The downtime grows with the tables: see [the figures](earlier-figures.md#import). |
 | Compare the row counters of `performance_schema` with the log | Rolled-back and failed writes count too, so under real traffic they never agree, and the baseline needs a pause. |
 | Look for `SET sql_log_bin` in statement digests and sessions | The digest table overflows and can be truncated, and it omits stored programs. It can prove a write, but not its absence. |
 | Skip tables by `UPDATE_TIME` | It is NULL after an eviction or a restart, and never helps the large, busy table. |

@@ -63,3 +63,20 @@ the requested 30,000 writes/s, even without redo flushes.
 
 The first version read each changed row on one thread. At 0.3 ms for a disk read that allows about 3,000 changes/s, so 16 threads now
 load the rows first. The gain is calculated, not measured: the benchmark's table fits in memory.
+
+## Rules and constants at commit 76fbdddb
+
+A chunk's snapshot on the source lies between two positions of the import, and the writer reports the rows that change in between.
+The copy leaves those rows to the binary log. The verification accepts any state that they had in between.
+
+An import continues by itself after a crash, a failover or a lost connection, and applies each transaction once. If a failover
+of the source changes its address, repeat `start`. It verifies all tables again when the address reaches another `server_uuid`, or the source has restarted or run any `RESET`,
+because the same GTIDs can then stand for other rows. The address must therefore not balance connections. Security says how the password is kept.
+
+- DDL on an imported table, `TRUNCATE` included, or `ALTER` or `DROP` of the database. Names match in any letter case. If a session that does not use UTF-8 writes a
+  non-ASCII name, a mention of the database or of a similar name can count too.
+
+A table with neither a primary key nor a unique key on `NOT NULL` columns is copied first, from one snapshot. Starting that
+snapshot holds the table's writes for up to 2 s, or 5 s if the primary stalls, and a restart repeats the table. If writers overlap without a pause, the import takes a write lock, which also holds
+reads and can deadlock a transaction as `ALTER TABLE` can. It tries that every 30 s, and fails after 10 minutes. The rows do not keep their physical order. A primary key with a prefix or a `SET`
+column makes the source sort the table for each chunk.

@@ -1,7 +1,7 @@
 # Tables larger than memory
 
 **Goal.** Migrate 100 million narrow rows with 2 GiB a node, page cache included, within 25% of the rate at 10 million, and
-remove what would keep 3 billion rows from finishing under frequent restarts. docs/performance.md has the results. Unless
+remove what would keep 3 billion rows from finishing under frequent restarts. [Earlier figures](earlier-figures.md#separate-machines) has the results. Unless
 stated, the runs below used five 4-core virtual machines about 2 ms apart, each with 24 GiB of free disk space. The large
 table was loaded once; each run started from a copy of the data directories, with the client's loading step removed.
 

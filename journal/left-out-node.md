@@ -58,3 +58,13 @@ That decision is first taken after 3 s, because the estimate restarts when pacin
 
 A longer absence still pays for the merge. The reads could be avoided by looking each key up among the staged writes, so that the checksum covers only those. That
 gives up the comparison with the built entries, and was not built.
+
+## Rules and constants at commit 76fbdddb
+
+| | The node |
+|---|---|
+| Log | Acknowledges it, and waits for a build that ends within 30 s. Otherwise, after 3 s, it applies and trims it, stages the writes to the migrated table, and merges and verifies them after the build. |
+| Reads | Serves all tables as they were before the cut-over, as a lagging replica that routers avoid. `status` shows that applied index. After 30 s, or a restart, it serves none. |
+| Roles | Votes, but is never primary, the source of a snapshot or backup, part of a consistency check, or ready for another cut-over. A second migration waits until a majority has both tables. |
+| Later migrations | Delays the start of each further build by up to 2 s while its own builds advance, so that it can catch up with successive migrations. |
+| Apply waits | At further DDL on that table, at a second cut-over for which the node is not ready, and before group version 2 at the cut-over itself. |

@@ -107,7 +107,7 @@ background-scheduling.md has the largest change, from the idle class to nice 10.
 The first verified run of 20 million rows with faults had a read p50 of 4 ms. Reads that are slow only because
 the processors are saturated could move statements to workers and so cost more processor time; they now count only if the process has
 read from the disk. That cause was not confirmed. The pacer's ratio went from 1.5 to 1.3 after a run that missed the limit at 1.51; the next
-one had 1.61. docs/performance.md lists these runs.
+one had 1.61. [Earlier figures](earlier-figures.md#targets) lists these runs.
 
 Against `baseline`, three figures are worse: the write gap after a kill (74 against 63 ms;
 the row cache must be freed), the gap with a backlog (451 against 365 ms; not examined), and the highest total read rate (239,000 against

@@ -152,3 +152,28 @@ Admission gains about as much as a cache four times as large, and all of it toge
 `NodeMemoryTest` expected the default budget to be half or three quarters of the share. It now expects that of the base, and a heap of 4 GiB on the largest machine.
 
 Not measured: the governor in a real control group, whose files only a unit test imitates; the larger heap and row cache of a large machine; and larger memtables, which may be worth more than the rows that they displace.
+
+## Rules and constants at commit 76fbdddb
+
+A node's *budget* is the memory of its machine or control group, divided by the nodes that the cluster file places on its host. Set `node_memory` if
+other programs use the host, or if each of its nodes has its own control group. A node reads it when it starts.
+
+The *base* is all of `node_memory`. Of a default budget it is half, or three quarters up to 2 GiB.
+
+| Part of the base | Size |
+|---|---|
+| Heap | Half, at most 1 GiB; above a budget of 8 GiB, an eighth of the budget, at most 4 GiB. Less than 1 GiB lowers the limits on transactions and statements in proportion. |
+| Other memory of the JVM | 320 MiB |
+| Free memory in the allocator | A fifth of the rest; returned to the kernel when the node exceeds its budget |
+| Memtables | A third of what remains, at most 256 MiB |
+| Filters of unique keys | From a base of about 4 GiB, a quarter of the block cache's share above 256 MiB; below that, a sixteenth of the heap. Each GiB serves up to 2 billion keys. |
+| Row cache, block cache and lookup cache | The remainder; the row cache gets at most 2 GiB, and the block cache at most 1% of the file system or 256 MiB |
+
+While the table files fit in the rest of the budget, the page cache holds them. Otherwise the row cache grows into it. The row cache also shrinks, down to 16 MiB, to make room for
+the build worker, and to keep 160 MiB or a sixteenth of the machine or control group available. `quorate_memory_bytes` shows the sizes.
+With `vm.overcommit_memory=2` it does not grow.
+
+A node whose tables do not fit in memory reads them past the page cache. Its *lookup cache* then holds the indexes and filters of the table files,
+about 0.5% of their size, in partitions of 4 KiB. Each partition that is not cached costs a read one more disk read; a budget of 4 GiB plus 4% of the data avoids that.
+Such a node opens each table file twice, and needs a limit of open files of four times their number. Its reads use Linux AIO, and take up to 2,048 of the host's `fs.aio-max-nr`.
+Where that is exhausted, or AIO or direct reads are refused, reads wait on worker threads, which costs more processor time.

@@ -52,3 +52,10 @@ the deletion of the old layout was not traced separately.
 - **The worker's rate.** On separate machines a worker's tasks ran for 0.49 cores and waited for 1.6: 23% of their runnable time, with 27% of the machine idle or waiting for the disk. That fits idle time that
   consists of short gaps on every processor, of which a thread gets only those of its own. The rate would then follow the number of runnable tasks, which the ordered window and the disk keep at two to three. Smaller tasks in a wider
   window are the next experiment; pinning would add no gaps. Neither was built.
+
+## Rules and constants at commit 76fbdddb
+
+- **Pacing.** The tasks, in the node and in the worker, share a budget of processor time (`Pacer`), and those in the node write at most 144 MiB/s for each processor of it. Under load the budget starts at its floor of 0.6 processors, and grows
+  only while at most 0.6% of the requests have been slow. A write is slow above 1.3 times the p99 without builds, which the primary measures and shares; a read or
+  an apply above twice its own. A long build renews those levels by pausing for 2 s every 2 minutes. A replica on another host than the primary heeds the
+  write latency only during a backlog. One whose build is behind has twice the floor. After a promotion, builds pause until the clients' backlog is gone, for 0.5 to 4.5 s.

@@ -69,3 +69,11 @@ Nothing is now deferred for 250 ms after a task.
 
 Before the last change the apply thread was never idle: 49% inserting or waiting for the writers, 20% sorting, 14% decoding and 13% in the row cache.
 Decoding and sorting the next batch during the inserts is the next step. Compactions take a third of the node's processor time.
+
+## Rules and constants at commit 76fbdddb
+
+index, so a restarted node finds an exact earlier state and applies the log from there. Each batch is written in key order. Above
+about 2,000 entries/s, apply collects entries for up to 8 ms, unless a request waits for them. A backlog is written by four
+threads, under a redo record that keeps each batch atomic. A batch above 4 MiB passes through a redo file in parts, so an
+entry of any size applies in bounded memory. Each index, the primary key included, is one
+keyspace: a column family or, beyond 96 of those, a key prefix in a shared one, to which the smallest move. A statement pins one immutable catalog and the matching snapshot.

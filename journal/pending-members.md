@@ -41,3 +41,33 @@ epoch at the last vote would restore the rule, but closes connections just when 
 **Tests.** `PendingMemberScenarioTest`; five of its seven scenarios failed while the simulated pipeline did not see the membership. `GroupRecoveryIT`, `BackupIT` and
 `GroupRepairIT` wrote on one copy; they now expect the refusal, and write after the nodes have joined. `RepeatedRecoveryIT` passes `--single-copy`.
 `MessageCodecTest` uses membership version 3 as the unsupported one.
+
+## Rules and constants at commit 76fbdddb
+
+The new node may keep the old name at new addresses. The old process must then be stopped first, and the group has
+four voters until the new node has caught up. If the old process starts again, the members tell it from the new node by its
+peer address and treat it as removed.
+
+The replicated membership overrides the cluster file: running nodes, routers and commands follow it. Distribute the
+new file anyway, because a starting router or command needs one listed member that answers.
+To move a node to another group, remove it, empty its data directory, edit the file and add it. With its former data it serves neither group.
+
+`quorate node add NODE...` and `quorate node remove NODE` do the two halves separately. A change that would leave no
+reachable majority of verified nodes is refused. So is one whose majority would need a node that awaits a snapshot, a node whose log fsync has hung for 4 s or, while the group
+has a majority with disk space, a full node. A group has at most 16 members.
+
+Recovery rebuilds the group from the data of one running node. **It loses every acknowledged write that this node has
+not received**, and keeps the unacknowledged ones that it has. It is refused while the node can reach a majority of nodes that
+are not stale; if some of those have rebooted, `trust-disk` ends the outage without a loss.
+Nodes that have lost their tables count toward that majority. If no other node can be promoted, `quorate status` names them: stop them first.
+It is also refused on a node that could not become the primary, such as a quarantined one.
+A left-out node must first finish its build, for which it needs disk space but no other node.
+
+| Situation | Result |
+|---|---|
+| No primary with a majority, no confirmed node, or an index that disagrees with its rows | Refused with exit code 3. `--allow-unconfirmed` copies the data as it is. |
+| The source has a corrupt file | It is quarantined, and another node is copied unless `--from` is given. |
+| The second check finds a fault on the source | The copy is discarded, and another node is copied unless `--from` is given. |
+| The second check cannot compare the source, in up to three passes | Exit code 3, unless `--allow-unconfirmed` is given. The directory holds a usable backup with `confirmed=false`; run the command again to replace it with a confirmed one. |
+| The source restarts or is unreachable | The command waits up to five minutes and continues; after that it tries another node. |
+| The command fails or is killed | Run it again with the same directory. It keeps the copied files that the source still uses. |

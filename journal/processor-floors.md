@@ -63,3 +63,14 @@ main job's latency ratio, and the floor of compactions on real nodes.
 - Nice -10 needs `CAP_SYS_NICE` or an `RLIMIT_NICE` of 30. With 20 the floor ends at nice 0, and with less a build stays at nice 10.
 - Waiting for the disk no longer slows a build. The floor for slow fsyncs is now a quarter of a processor, and the single writeback range bounds the delay of an fsync.
 - The small profile has no scheduler thread, and so no floor.
+
+## Rules and constants at commit 76fbdddb
+
+- **Background work takes spare resources.** Builds run at nice 10. While the machine has spare processor time, flushes do
+  too, and compactions run in Linux's idle class (`platform.BackgroundScheduler`). Builds or compactions that starve are raised as far
+  as nice -10, until they get half of their runnable time, or a tenth and a quarter of the machine (`ProcessorFloor`).
+
+A node lowers the priority of flushes, compactions and the compiler only if it may also raise it again, and gives starved builds and
+compactions their share of a saturated machine only if it may use nice -10. Grant an `RLIMIT_NICE` of 30 (`ulimit -e 30`; the systemd unit sets it)
+or `CAP_SYS_NICE`.
+A node that is started with a nice value changes only the priority of its builds.

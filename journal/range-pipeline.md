@@ -107,3 +107,33 @@ needed all of the old code, so such a build starts again.
 ## A left-out node that keeps applying
 
 See [left-out-node.md](left-out-node.md).
+
+## Rules and constants at commit 76fbdddb
+
+After the scan, each index, and a reordered primary key, takes the same steps in its own key order (`PartLoader`). Its
+input is the runs merged with the changes since the scan, or a source index that has the same entries.
+
+- **Passes run from the highest key down.** Finished ranges and appended rows then form one interval, and the keys below it
+  are empty. Every file enters the bottom level, where the store keeps no filters, and causes no flush or compaction.
+  RocksDB compacts the direct writes as in any table.
+- **Verification** compares the count and checksum of the converted source with every keyspace. Each range is read at another
+  log index, so the row images of later writes keep its digest current (`DigestComparison`). That path does not use what capture
+  recorded, and the store's own count of row changes shows a write that capture never saw. From a range's read-back until the
+  cut-over, every write to it must match the row images (`WriteVerifier`), and must not touch the new key of another row
+  unless the build tracks the owners of keys (`OverwriteDetector`).
+- **A task is a function of its input** (`TaskJob`): hard links to the table files of its range, and a copy of the unflushed changes. It needs no store
+  and pins nothing else, so any process can run it, also twice.
+- **A manifest records each finished task.** A restart or an I/O error repeats only the open tasks, which are at most 1% of the
+  work or, in a small table, a few seconds of it. Files can be ahead of the flushed state, so a restarted build copies on, but verifies nothing
+  until log replay has passed them (`ResultMerger`).
+- **Conflicts.** A row that does not convert has no shadow entries, and duplicates coexist because index keys end with
+  the primary key. Both enter the node's durable conflict set, and the node is ready only while that is empty. A background thread
+  checks the keys of new writes. At 10,000 conflicts the build waits. If new
+  primary keys can collide, an extra keyspace lists the source rows that own each new key.
+- **Generated columns and `CHECK` constraints** are part of the conversion. `language.stored` evaluates them behind the service
+  `schema.ExpressionCompiler`, without a session and within limits that are equal on every node.
+- **Table files are read and written directly** (`store.sst`), which halves the CPU time of a build. The reader
+  refuses format features that the store does not use. Verification reads one range in 64 through RocksDB, so a
+  disagreement between the two fails the build. Memtables are read through RocksDB, and recent deletions tracked in memory.
+- **A build that does not fit in memory bypasses the page cache**, and leaves it to the readers. That applies if the node is disk-bound, or if all tables and the
+  shadow table exceed half of the machine's or control group's memory.

@@ -53,3 +53,19 @@ under another identity makes itself stale, and clients prefer the higher epoch, 
 the first refused connection to a serving primary, the node logs show 45, 18 and 24 ms: 3 to 8 ms to nominate, 5 to
 18 ms to fence, and 9 to 19 ms to commit and apply the first entry. The clients' gaps in the first two runs were 344
 and 249 ms, so the protocol was not the bottleneck, and I left it untuned.
+
+## Rules and constants at commit 76fbdddb
+
+- The primary sends and fsyncs in parallel, in batches of up to 256 KiB. Each replica has its own window of 8 MiB and
+  replies once for each fsync. If its fsyncs take over 100 ms, it may hold a sixteenth of the heap, up to 64 MiB, that it has received and not fsynced.
+- The replicas can commit without the primary's fsync. New writes wait while a sixteenth of the primary's heap awaits it.
+- A read on the primary waits until a sufficient set has answered a heartbeat that began after the read arrived. One
+  heartbeat confirms any number of reads.
+- After a start, a node serves no read until it has applied a commit index that was confirmed in the same way.
+  While it hears a primary, a replica also waits until it is less than 250 ms behind. So does one that returns from a pause or a
+  partition of over 3 s in which it missed more than 10,000 entries.
+- A replica serves reads for 30 s after it received a commit index that it has applied, by its own clock. While a majority reports
+  that it has lost the primary, the highest commit index of that majority counts too. After 30 s with neither, the node behaves as after a start.
+
+Peers keep the log that an absent member lacks. While the group commits without that member,
+the primary sends it in small batches, at 16 to about 100 MiB/s and at least twice the write rate; if a commit needs the member, there is no limit.

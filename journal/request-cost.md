@@ -70,7 +70,7 @@ of 13 to 26 bits a key. It scans the index for it only after the seeks have cost
 | Cores of the SQL workers meanwhile | 0.83, 1.14, 1.09 | 0.53, 0.65, 0.50 |
 | SQL cores of the primary at 15,000 writes/s | 0.74, 0.89, 0.84 | 0.67, 0.72, 0.72 |
 
-The load gained little on this machine, because five apply threads and their flushes took most of its eight vCPUs. The
+The load gained little on that machine, because five apply threads and their flushes took most of its eight vCPUs. The
 filters share 1/16 of the heap, which is enough for about 33 million keys; a larger index is checked by seeks.
 
 ## What did not help

@@ -112,3 +112,45 @@ Fleet runs showed four defects:
 
 The schedule assumes that a group's speed and the concurrency are constant. On shared hosts neither is: a large group ran several times as fast
 once the small ones had ended. A forecast from each host's remaining processor time would model that; it was not built.
+
+## Rules and constants at commit 76fbdddb
+
+- Groups start, the largest first, as the load on their hosts allows: about one build for each
+  spare processor, and only one on a host that mostly waits for its disk or memory. Small and rate-limited builds count in
+  proportion. `--max-concurrent-groups N` sets a fixed number instead. Then, and for canaries, the order is that of `--groups` or of
+  the cluster file.
+- The ETA is that of the group that is expected to finish last, which `show` and the dashboard name. Progress is the finished
+  share of the expected time.
+- The first `--canary` groups
+  must cut over, or become ready under `--postpone-cut-over`, before any other starts.
+- A group gives up its slot when it is ready and postponed, or after 10 s without a primary. It continues when its
+  majority returns. The next group takes the place of such a canary, and of a reverted one.
+- `pause`, `resume`, `throttle`, `cancel`, `complete`, `retry` and `revert` apply to the whole rollout, or to `--groups`.
+  They are stored first, so they also reach groups that are unavailable or have not started.
+- When a group rolls back, no more groups start, and running ones continue. `show` lists which groups have which layout.
+  Fix the cause and run `quorate migration retry widen`, or undo the change with `quorate migration revert widen`.
+  `retry --groups` starts only those groups while another is rolled back. A revert that is impossible in a selected group
+  is refused. A reverted rollout cannot be retried; start the change again with a new id.
+- Each group runs the rollouts of one table in submission order; `show` names the rollout that a group waits for. A halted
+  rollout that has changed some group holds later ones back until it is retried, reverted or dismissed, and its `retry` is
+  refused where a later one has started. If it has changed no group, later ones proceed and its retry follows them.
+  A migration of one group, or from a SQL client, does not wait for a rollout that has not started in that group.
+- A rollout that is paused, halted or has left different layouts is a problem in `status` and on the dashboard. To accept
+  those layouts, run `quorate migration dismiss widen`.
+- Layouts come from the groups, and are `unknown` for a group without a primary. So is the progress of a started group that the coordinator has no report of. A group that is restored to a time before
+  the change shows as rolled back, and `retry` applies the change again.
+- A restore of the `coordinator_group` pauses every unfinished rollout, and a restore of another group pauses its part, started or not. For a group that is down at the submission, any restore that no coordinator has observed counts.
+  If that restore undoes the rollback that halted a rollout, the groups that have not started are paused too. `resume` or `cancel` them. A rollout that is newer than the backup is forgotten; start it again with the same `--id`.
+
+The state is in the `coordinator_group`. Any coordinator continues a rollout, and several can run at once. From
+group version 3, a group rejects the requests of a coordinator that has missed a later control. While none
+runs, or while that group has no majority, running migrations continue and no more groups start. A control of a whole rollout
+is then refused, and a rollout that may have more groups has unknown progress and layout (`"partial": true` in JSON). Its state is `unknown` unless a group is still
+at work, and `--wait` continues. You can still
+control one group with `--groups`, but a returning coordinator restores the rollout's pause and rate limit.
+
+`quorate group create` spreads the primaries of its groups evenly over zones and hosts. The first reachable coordinator
+corrects an imbalance once one zone or host has had two primaries more than another for five minutes. It switches over the least
+busy groups that have been healthy with one primary for as long and are not migrating, so it may undo a manual switchover.
+To change that time, set `rebalance_after_seconds` on each coordinator in the cluster file; `off` leaves only the moves off drained
+nodes. No restart is needed.

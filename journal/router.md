@@ -87,3 +87,51 @@ The insert id in a response does not determine `LAST_INSERT_ID()`: an explicit i
 `LAST_INSERT_ID(0)` only the second. The session result therefore holds the new value whenever it changes. User variables
 can be large, and 50,000 results are kept, so `:=` in an autocommit write is refused instead. In a transaction it is
 safe, because a lost response there ends in error 1213.
+
+## Rules and constants at commit 76fbdddb
+
+Each event loop of a router has one connection to each node that it uses, and each session is a flow-controlled stream on
+it. The node frames every response and appends the changes to the session's state, so the router parses no results. After
+a failure the router attaches the session, with that state, to the next node, which first looks up whether the unanswered
+request has committed. Each listener of a router issues connection ids from a range that follows from the router's id,
+starting at a random one.
+
+A router counts a connection as lost after 10 s without a TCP acknowledgement. A node does so after 30 s, and releases the locks of its sessions.
+
+| At the moment of failure | Result |
+|---|---|
+| Autocommit statement, each statement of a multi-statement query, DDL | A pause, then success. It takes effect exactly once. |
+| `COMMIT`, or a statement that commits implicitly | Success if it committed, otherwise error 1213 |
+| Open transaction | The next statement gets error 1213, unless it is `ROLLBACK`. Retry the transaction. Drivers do not repeat `USE`, a `SET` of other variables than `autocommit`, or the release of a named lock, so these run, and the statement after them gets the error. Clients ignore the errors of statements such as `SELECT DATABASE()`, so after one without a table, the first statement that would continue or commit the transaction gets 1213 too. The same holds after a failed `SAVEPOINT` or `ROLLBACK TO`, so send `ROLLBACK` before the retry. |
+| `LOCK TABLES`, `FLUSH TABLES WITH READ LOCK` | The connection is closed |
+| Waiting `ALTER TABLE` | Keeps waiting for the same migration |
+| Database, variables, `SET TRANSACTION`, prepared statements and their streamed parameters, connection id | Kept |
+| `LAST_INSERT_ID()`, `ROW_COUNT()`, `FOUND_ROWS()`, `SHOW WARNINGS` | Kept. Warnings beyond 24 KiB are replaced by a note with their number. |
+| Named locks | Kept, unless another session has held one meanwhile; then the connection is closed. Each grant is a log entry, and a new primary reserves its first 2 s for restoring locks. |
+| Open cursor | Error 1421 at the next fetch |
+| Result of which over 256 KiB has been received | The connection is closed |
+
+A recovered response has the original's affected row count, insert id, summary text, warnings and effect on
+`LAST_INSERT_ID()`. It cannot restore session state, so through a router an autocommit write that assigns a user variable
+with `:=`, or takes or releases a named lock, gets error 1235. Run it between `BEGIN` and `COMMIT`.
+
+A request could itself be what kills its nodes. The router stops running it once two nodes have failed under it if it uses
+over 1 MiB of memory. It stops a smaller one once two nodes that ran it are down together, and it was computing on one that
+repeated it and died. One that was waiting, as for a lock, a commit or a migration, or whose node only froze, runs until three are down together. It still looks up whether the request
+has committed, and answers with success, error 1317 or error 1180.
+
+The router stops holding a group's writes after 5 s without a primary if no majority is reachable, and otherwise after
+15 s. Until the group recovers, requests then fail at once. Other groups are unaffected.
+
+| Error | Meaning | What to do |
+|---|---|---|
+| 1290 | The request was not executed. The message gives the reason, such as `no majority, reachable=2/5`. | Retry later |
+| 1180, SQLSTATE 08007 | It was sent and its outcome is unknown. The connection is closed. | Read the data before retrying |
+| 1213 | The transaction was rolled back | Retry the transaction |
+| 1317 | It had no effect, and nodes failed repeatedly while running it | Check `quorate status` and the nodes' logs before retrying |
+| 1040, 1041 | A limit was reached | Retry later, or with less data |
+| 1637 | The node is overloaded, and did not execute the statement | Retry after a pause |
+
+As after a lost connection to MySQL, a statement that got error 1180 can still be running, for example in a lock wait, while `SHOW PROCESSLIST` lists its connection.
+The router also closes the connection after refusing the execution of a prepared statement, or a query whose remaining statements include `ROLLBACK`, `SET` or `USE`, so that no pool reuses a session that it could not reset. Such a query gets error 1180 instead of 1317 at the write address. For `SET autocommit = 0`, which begins a transaction, the next command gets the error 1290 and closes the connection. A group keeps the last result
+of its 50,000 most recently committing sessions; a retry that may have committed, and whose result may have been evicted, gets error 1180.

@@ -49,3 +49,16 @@ One run with five nodes on one 8-core VM (AMD EPYC), 1,048,576 rows of about 170
 
 No write failed, all 46,223 were in the table, and the numbers had no gap. Numbering is the slow part, because every row
 passes through the log.
+
+## Rules and constants at commit 76fbdddb
+
+- Numbers follow the old primary key, as in MySQL. A row that is written or locked meanwhile gets its number out of order.
+- `pause`, the rate limit and `cancel` apply. A new primary, or a retry, keeps the numbers that were given. The rows therefore keep
+  their hidden numbers after a rollback, until the table's next cut-over. Another statement numbers the rows anew.
+- The start of the numbering holds writes as briefly as a cut-over does. If locks block it for 30 s, it aborts the table's open write
+  transactions with error 1213 as a cut-over does, and closes a connection whose statement then runs for another 5 s.
+- A row that its number takes over a size limit rolls the migration back with error 1118 or 1197. A number never takes a client's row over the row size limit.
+- The numbering takes [several times as long](row-numbering.md#check) as the rewrite, and is in no estimate.
+- If the table has rows and another `AUTO_INCREMENT` column, the statement gets error 1235. Remove that attribute first.
+- Numbers are consecutive, so a session whose `auto_increment_increment` is not 1 gets error 1235.
+- In an existing column that gains `AUTO_INCREMENT`, a 0 or NULL is a row that does not fit.

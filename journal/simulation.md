@@ -47,3 +47,13 @@ the safety bug, so a clean run does not exclude others as rare.
 Running `ReplicationDriver` too would need simulated sockets and log files, so the simulator repeats its wiring. It releases a cut-over's hold before
 the entry is applied, which the product does not, because otherwise apply never rejects a write. Eight more seeded defects are reported.
 `bin/simulate 0 100000` found no bug: 12,421,588 early acknowledgements, 1,282,329 unknown outcomes and 61,393 cut-overs.
+
+## Rules and constants at commit 76fbdddb
+
+| | |
+|---|---|
+| Process faults | crash, power loss (one node or all), pause, announced pause, clock jump, paused apply |
+| Network faults | loss, duplication, reordering, full, one-way and partial partitions, loss of large messages only, slow transfers that report progress |
+| Disk faults | lost unsynced writes, torn tail, bit flip, failed fsync; full, stalled, slow, old and empty disks; old tables with a current log; lost witness |
+| Checked at every step | one committed history; one primary in an epoch, holding every committed entry; acknowledged writes are in the history; reads on the primary are linearizable; no node shows older data than before; all nodes end each migration alike |
+| Checked after the faults | with any sufficient set running, writes and reads succeed, migrations and replacements end, and running members catch up |

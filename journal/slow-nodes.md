@@ -80,3 +80,20 @@ One run on a quiet machine of 32 cores, whose host withheld 21 s: 3,000 writes/s
 Stress runs on a loaded machine promoted a successor after 3.1 to 4.3 s, and once, with slow reads, after 6 s. With all five disks equally slow, nothing moved.
 
 `SlowNodeIT` raises the thresholds and assumes an idle host, because a saturated test machine rightly finds no slow node. For that reason the fault `slow_primary` checks the history, and not that a switchover happens.
+
+## Rules and constants at commit 76fbdddb
+
+Nodes compare themselves with their peers twice a second, once the whole group runs this release. A node is *slow* if one of these has lasted, and a peer has at most a quarter of that delay:
+
+| Resource | Delay | For | The node's own load is the cause, and it is not slow, if |
+|---|---|---|---|
+| `processor` | Over 25 ms, for 15% of the time. While it has 0.4 idle cores, only pauses count, and not waits for a core. | 3 s | No peer has three times the processor time that it uses, and 0.4 cores more |
+| `disk_reads` | 15 ms | 3 s | It moves 64 MiB/s, does so many reads that the peer's disk would have 1.5 in flight, or has under 0.4 idle cores |
+| `log_syncs` | 25 ms | 4 s | The same |
+
+Nodes of the small profile share their disks, and need four times these delays of reads and fsyncs.
+
+- **A slow primary switches over** to a healthier replica, at most once in 10 s in a group. Its open transactions are aborted, unless only its fsyncs are slow.
+  One that uses two cores or more stays while its requests do not wait for its disk, up to four times the delay above.
+- **Routers avoid a slow replica,** unless only its fsyncs are slow, or too few healthy replicas are left. Reads return 5 s after it has recovered.
+- **A slow node is promoted last,** and a switchover to it is refused. For a minute afterwards other nodes are preferred, and no coordinator balances to it. That time doubles with each further handover, up to 32 minutes.

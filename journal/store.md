@@ -16,7 +16,7 @@ java -cp 'target/classes:target/test-classes:target/lib/*' \
 
 ## Roofline
 
-A dependent load from a 64 MiB array takes 205 ns on this machine (170 ns at 16 MiB, 35 ns at
+A dependent load from a 64 MiB array takes 205 ns on the test machine (170 ns at 16 MiB, 35 ns at
 4 MiB). Inserting a random key into a skip list of 300,000 entries compares about 35 nodes, of
 which an estimated 15 miss the cache: 3 µs. The main job's mix changes 1.8 keys a write, so the
 floor with RocksDB's memtable is about 5.5 µs a write.

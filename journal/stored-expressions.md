@@ -61,3 +61,20 @@ compared 19,237 statements on stored expressions. None gave a different value, a
 | 4 | Fails on a generated value of an `INSERT` that also omits a required column | Error 1364 for that column |
 | 1 | Rejects an `ALTER` with 1264 | Rejects it with 3819 |
 | 1 | Rewrites `0 <> date` to a zero date, and then cannot alter its own table | Alters it |
+
+## Rules and constants at commit 76fbdddb
+
+| Change | Method |
+|---|---|
+| Drop a constraint or a generated column; `NOT ENFORCED`; make a `STORED` column ordinary; add a column whose default satisfies its constraint; lengthen a text or `ENUM` operand | `metadata` |
+| Index a generated column | `index_build` |
+| Add or enforce a constraint; add or change a generated column; any other change of an operand's type | `rewrite` |
+
+A row that violates a constraint, or whose generated value cannot be computed or stored, does not fit.
+So does, with error 1041, a row whose expressions need more than 24 MiB, or more work than scanning 5,000 rows plus one for each byte of
+their operands, up to 200,000. If the new expressions take a node more than 1 s of processor time for the rows of one concurrent transaction, plus
+10 µs a row and 50 ms a megabyte, that node queues the remaining rows on disk and evaluates them between other writes. Its build waits, and is not ready, until
+the queue is empty. Below group version 3, a restart meanwhile starts the build again.
+The primary commits such a transaction at once, but answers it only after the queue is empty and as much time again has passed, plus 1 s, or when the migration ends.
+Many smaller transactions discard no build. While the expressions take over 250 µs a row, the primary spaces its replies to the table's commits,
+by at most 10 s, so that they take about half of the time in which the group applies writes.

@@ -10,6 +10,6 @@
 The operators gave MySQL's rows in all 288 cases of a matrix of operators, boundary values and indexes.
 
 **Failed attempt.** An exact `BETWEEN` of an integer and a `DOUBLE` broke more cases than it fixed: on a table scan, MySQL rounds for `BETWEEN 3 AND 1.5e18`, but not for `BETWEEN -1 AND 1.5e18`.
-The manual lists this and the other [answers that depend on MySQL's plan](../../docs/reference/sql.md#differences-from-mysql).
+The manual lists this and the other [answers that depend on MySQL's plan](../../docs/reference/differences.md#answers-that-depend-on-the-plan).
 
 **Test.** `BigintComparisonTest`.

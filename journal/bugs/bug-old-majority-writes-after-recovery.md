@@ -1,6 +1,6 @@
 # An unreachable old majority still accepts writes after `group recover`
 
-**Found by** a model that compared the documents with the brief. **No fix is possible.** This is an argument, not a test result.
+**Found by** a model that compared the documents with the requirements. **No fix is possible.** This is an argument, not a test result.
 
 Let A, B and C of five nodes be running, and cut off from D, E and the operator. Compare two executions:
 

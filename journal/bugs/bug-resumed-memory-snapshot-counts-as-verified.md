@@ -1,6 +1,6 @@
 # A machine resumed from a memory snapshot counts as verified
 
-**Found by** a model that compared the documents with the brief. **Fixed where a primary has seen the later state; otherwise no fix is possible in the protocol.**
+**Found by** a model that compared the documents with the requirements. **Fixed where a primary has seen the later state; otherwise no fix is possible in the protocol.**
 
 A snapshot of memory and disk restores the process, its nonce and its disk witness together. A and B are down, and D and E lag. Compare two executions:
 

@@ -1,6 +1,6 @@
 # Three nodes, one of them rebooted, refuse writes
 
-**Found by** a model that compared the documents with the brief. **No fix is possible without giving up P1.** This is an argument, not a test result.
+**Found by** a model that compared the documents with the requirements. **No fix is possible without giving up P1.** This is an argument, not a test result.
 
 A and B are down. C has rebooted, and D and E lag. Compare two executions:
 

@@ -16,7 +16,7 @@ The machine had a load average above 100, so the times are upper bounds and the 
 | A replica shows a growing prefix of whole transactions; so does a router connection that moves | [Clients](../../docs/guide/clients.md) | Both; the router only in the script |
 | Unique and foreign keys hold after a failover, and a join reads one snapshot | [Foreign keys](../../docs/guide/foreign-keys.md), [SQL](../../docs/reference/sql.md) | The script; orphans in both |
 | A consumer of the binary log and a restore from the archive get the group's rows | [Binary log](../../docs/guide/binary-log.md), [archive](../../docs/operations/archive.md) | The script |
-| A rolling upgrade from 0.2.0 keeps running builds and checks | [Operations](../../docs/operations/maintenance.md#rolling-restart-and-upgrade) | The script |
+| A rolling upgrade from 0.2.0 keeps running builds and checks | [Operations](../../docs/operations/upgrading.md) | The script |
 
 ## The fault benchmark
 

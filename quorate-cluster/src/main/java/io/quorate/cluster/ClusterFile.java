@@ -21,7 +21,7 @@ import org.snakeyaml.engine.v2.exceptions.MarkedYamlEngineException;
 import org.snakeyaml.engine.v2.exceptions.YamlEngineException;
 import org.snakeyaml.engine.v2.nodes.Node;
 
-/** Reads and writes the cluster file. docs/operations/deployment.md describes its keys. */
+/** Reads and writes the cluster file. docs/reference/configuration.md describes its keys. */
 public final class ClusterFile {
     static final String FORMAT_VERSION = "1";
 

@@ -22,7 +22,7 @@ import org.HdrHistogram.Recorder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** Measures the lag and the catch-up rate of a consumer, and the latency of the writes. docs/guide/binary-log.md has the command. */
+/** Measures the lag and the catch-up rate of a consumer, and the latency of the writes. {@code -DretentionHours=0} shows the cost of retention. */
 class BinlogBenchmark {
     private static final int RETENTION_HOURS =
             Integer.getInteger("retentionHours", ClusterConfig.DEFAULT_BINLOG_RETENTION_HOURS);

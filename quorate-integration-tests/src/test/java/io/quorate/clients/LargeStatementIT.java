@@ -36,7 +36,7 @@ class LargeStatementIT {
     private static final int ROUND_COUNT = Integer.getInteger("large.rounds", 3);
     private static final int CLIENT_COUNT = Integer.getInteger("large.clients", 4);
 
-    /** The errors of the limits in docs/reference/sql.md, of conflicts with other sessions, and of unsupported operands. */
+    /** The errors of the limits in docs/reference/limits.md, of conflicts with other sessions, and of unsupported operands. */
     private static final Set<Integer> EXPECTED_ERRORS =
             Set.of(1038, 1041, 1118, 1197, 1205, 1213, 1235, 1301, 1436, 1690, 3024, 3699);
 

@@ -30,7 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import tools.jackson.databind.JsonNode;
 
-/** Times the import of the main job's table while the source takes writes. docs/guide/import.md has the command. */
+/** Times the import of the main job's table while the source takes writes. Options: {@code -Drows=3000000 -DtrustBinlog=true}. */
 class ImportBenchmark {
     @RegisterExtension
     @Order(1)

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It is keyed by the node and not by an id on the disk: a restored copy of a replaced disk would otherwise match
  * the witness that it left behind. Used by one thread at a time.
+ *
+ * <p>The file is {@code $QUORATE_WITNESS_DIRECTORY/CLUSTER_ID/NODE/witness}. Its four 8-byte fields are the format version,
+ * the witness id, the state file's change counter, and the log's segment sequence times 2^32 plus its fsynced offset.
  */
 public final class DiskWitness {
     private static final long FORMAT_VERSION = 1;

@@ -12,6 +12,17 @@ import java.util.zip.CRC32C;
 /**
  * The disk format of a {@link Frame}: CRC-32C of the rest, body length, salt, fsynced offset, body, and padding to a
  * multiple of 8 bytes. The salt is random for each use of a file, which invalidates the frames of earlier uses.
+ *
+ * <p>Integers are big-endian. The body is a version byte, a type byte and the fields of that type:
+ *
+ * <ol>
+ *   <li>Header: sequence, sequence of the previous segment, first index, and the retained earlier entries that are not data.
+ *   <li>Entries: a count, and for each entry its epoch (8 bytes), index (8), kind (1), payload length (4) and payload.
+ *   <li>End: none. A newer segment exists.
+ * </ol>
+ *
+ * <p>Headers order the segments, whose file names are random. An invalid frame in the last segment is a torn tail, unless
+ * the fsynced offset of a later frame covers it.
  */
 final class FrameCodec {
     static final int LENGTH_OFFSET = 4;

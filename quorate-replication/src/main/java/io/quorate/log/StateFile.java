@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Stores the {@link DurableState} with one fdatasync for each change. Changes alternate between two pairs of slots, so
  * a torn write leaves the previous state; both slots of a pair hold the same record, so damage to one loses nothing.
+ *
+ * <p>A record holds a CRC-32C, its length, the format version and a {@link SavedState}. The pairs are slots 0 and 2, and 1
+ * and 3. The valid record with the highest change counter is current.
  */
 final class StateFile implements Closeable {
     static final String FILE_NAME = "state";

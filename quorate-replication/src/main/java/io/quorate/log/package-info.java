@@ -1,4 +1,4 @@
-/** The durable log, the replication state file and the disk witness. See docs/internals/formats.md. */
+/** The durable log, the replication state file and the disk witness. See docs/internals/replication.md. */
 @NullMarked
 package io.quorate.log;
 

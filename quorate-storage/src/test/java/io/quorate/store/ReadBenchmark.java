@@ -27,8 +27,18 @@ import org.rocksdb.RocksDBException;
 
 /**
  * Measures one node's reads of a table that is neither in its caches nor in the page cache, without sockets or SQL, and
- * checks every result. Arguments: directory, row count, and any number of {@link ReadScenario}s. docs/internals/development.md
- * describes the output.
+ * checks every result. Arguments: directory, row count, and any number of {@link ReadScenario}s.
+ *
+ * <pre>
+ * mvn -q package -DskipTests
+ * java --enable-native-access=ALL-UNNAMED -cp target/quorate.jar:quorate-storage/target/test-classes \
+ *   io.quorate.store.ReadBenchmark DIRECTORY 4000000 rate=12500 path=worker,loops=8,rate=0
+ * </pre>
+ *
+ * <p>The first run loads 1.3 GB into the directory, which must be on a disk. The caches get the share of the table that they
+ * have with 32 million rows and 2 GiB. In the output, {@code miss_cpu_us} is the CPU time beyond that of the same load on
+ * cached rows, divided by the blocks read, and latencies are p50/p99. {@code miss_machine_cpu_us} includes interrupts, and
+ * needs an idle machine.
  */
 final class ReadBenchmark implements AutoCloseable {
     /** At 20,000 disk reads/s the page cache then holds about 20 MB on average. */

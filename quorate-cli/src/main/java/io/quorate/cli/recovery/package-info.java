@@ -1,4 +1,4 @@
-/** The commands of docs/operations/recovery.md: membership changes, group recovery and backups. */
+/** The commands for membership changes, group recovery and backups. See docs/operations/recovery.md. */
 @NullMarked
 package io.quorate.cli.recovery;
 

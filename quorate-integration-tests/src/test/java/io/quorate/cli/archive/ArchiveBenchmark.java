@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Measures the archive's lag, its cost to writes, and the rate of a replay. docs/operations/archive.md has the command. */
+/** Measures the archive's lag, its cost to writes, and the rate of a replay. */
 class ArchiveBenchmark {
     private static final Duration WARM_UP_TIME = Duration.ofSeconds(Integer.getInteger("warmUpSeconds", 20));
     private static final Duration PHASE_TIME = Duration.ofSeconds(Integer.getInteger("seconds", 10));

@@ -32,6 +32,9 @@ import org.slf4j.LoggerFactory;
 /**
  * One TLS connection to a peer: framing, the {@link Hello} exchange and liveness checks. A frame is a four-byte length,
  * a type byte and a body. Confined to the event loop.
+ *
+ * <p>The hello is the first frame in each direction. On a replication connection, the second is a ping whose body is the
+ * sender's peer address as text. Later pings are empty, and are sent while the connection is idle.
  */
 final class PeerConnection extends ByteToMessageDecoder {
     static final byte PROTOCOL_FRAME = 3;

@@ -18,7 +18,10 @@ import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The layout of a node's durable state. */
+/**
+ * The layout of a node's durable state; docs/internals/formats.md lists its parts. If {@code log/} or {@code tables/} is on
+ * another mount, it has its own {@code quarantine/}, and the latter also holds {@code snapshot-incoming/}.
+ */
 public record DataDirectory(Path root) {
     private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
     private static final String QUARANTINE_NAME = "quarantine";

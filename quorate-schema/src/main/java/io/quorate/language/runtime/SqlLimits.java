@@ -1,6 +1,6 @@
 package io.quorate.language.runtime;
 
-/** The resource limits of the SQL engine. docs/reference/sql.md lists them with their errors. */
+/** The resource limits of the SQL engine. docs/reference/limits.md lists them with their errors. */
 public final class SqlLimits {
     /** The limits on what one statement allocates at once are lower in proportion on a heap below 1 GiB. */
     private static final double HEAP_FACTOR = Math.min(1, Runtime.getRuntime().maxMemory() / (double) (1 << 30));

@@ -20,6 +20,9 @@ import java.util.stream.Stream;
 /**
  * The encrypted objects of one group. Each has its own key, which depends on a random salt and on its name, so a changed,
  * truncated or exchanged object fails its authentication. Methods block, are thread-safe, and throw {@link OperationException}.
+ *
+ * <p>An object is a version byte, a salt (16 bytes), a nonce (12), and AES-256-GCM ciphertext with its tag (16). Its key is
+ * HKDF-SHA256 of the archive's key, with the version, the salt and the object's name as the context.
  */
 public final class Archive implements AutoCloseable {
     /** The size of the parts of table files and of large entries. */

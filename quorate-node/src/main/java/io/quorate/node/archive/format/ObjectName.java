@@ -6,7 +6,11 @@ import java.util.HexFormat;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
-/** The name of an archived object, below the directory of its group id. Names alone show what can be restored. */
+/**
+ * The name of an archived object, below {@code LOCATION/GROUP/GROUP_ID}. Names alone show what can be restored. They are
+ * {@code log/FIRST-LAST-TIME-HAS_CHANGES}, {@code changes/FIRST-LAST}, {@code entries/INDEX-PART}, {@code base/INDEX-TIME} and
+ * {@code files/TIME-ID-PART}, with times in microseconds since 1970.
+ */
 public sealed interface ObjectName {
     long groupId();
 
