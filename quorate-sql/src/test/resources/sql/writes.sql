@@ -204,14 +204,6 @@ SET sql_mode = @saved, @@session.time_zone = '+02:00'
 --> ok 0
 SELECT id, required, changed, UNIX_TIMESTAMP(changed) FROM small WHERE changed = '2020-01-01 02:00'
 --> (0|0|2020-01-01 02:00:00.000|1577836800.000) [INT, INT, TIMESTAMP, DECIMAL]
-UPDATE t, small SET n = 1
---> error 1235
-DELETE t FROM t JOIN small USING (id)
---> error 1235
-DELETE x.* FROM t x JOIN small s ON x.id = s.id
---> error 1235
-DELETE x.*, s.* FROM t x JOIN small s ON x.id = s.id
---> error 1235
 DELETE x.* FROM t x WHERE x.id IS NULL
 --> ok 0
 DELETE FROM t RETURNING id, n

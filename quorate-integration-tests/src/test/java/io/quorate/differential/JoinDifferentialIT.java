@@ -6,6 +6,7 @@ import io.quorate.testing.ClusterFixture;
 import io.quorate.testing.MysqlServer;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Order;
@@ -60,16 +61,21 @@ class JoinDifferentialIT {
         }
         for (int index = 0; index < WRITE_COUNT; index++) {
             String table = JoinGenerator.TABLES.get(random.nextInt(JoinGenerator.TABLES.size()));
-            String write = generator.generateWrite(table);
-            String isolation = random.nextBoolean() ? "READ COMMITTED" : "REPEATABLE READ";
-            for (String sql : List.of(
-                    "SET TRANSACTION ISOLATION LEVEL " + isolation,
-                    "BEGIN",
-                    write,
-                    "SELECT * FROM " + table + " ORDER BY id",
-                    "ROLLBACK")) {
-                servers.compareStatement(sql, false, context + ": " + write);
-            }
+            compareWrite(servers, generator.generateWrite(table), List.of(table), random, context);
         }
+        for (int index = 0; index < WRITE_COUNT; index++) {
+            String table = JoinGenerator.TABLES.get(random.nextInt(JoinGenerator.TABLES.size()));
+            compareWrite(servers, generator.generateJoinWrite(table), JoinGenerator.TABLES, random, context);
+        }
+    }
+
+    private static void compareWrite(
+            ServerPair servers, String write, List<String> tables, Random random, String context) {
+        String isolation = random.nextBoolean() ? "READ COMMITTED" : "REPEATABLE READ";
+        List<String> statements =
+                new ArrayList<>(List.of("SET TRANSACTION ISOLATION LEVEL " + isolation, "BEGIN", write));
+        tables.forEach(table -> statements.add("SELECT * FROM " + table + " ORDER BY id"));
+        statements.add("ROLLBACK");
+        statements.forEach(sql -> servers.compareStatement(sql, false, context + ": " + write));
     }
 }

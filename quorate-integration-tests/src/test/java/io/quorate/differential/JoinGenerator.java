@@ -153,6 +153,51 @@ final class JoinGenerator {
         };
     }
 
+    /**
+     * Returns an UPDATE or DELETE of a join of {@code table}. A new value reads only its own row, or a row that a
+     * grouped table determines, because any of several matches can supply it.
+     */
+    String generateJoinWrite(String table) {
+        aliasCount = 0;
+        target = table;
+        String other =
+                chooseFrom(TABLES.stream().filter(name -> !name.equals(table)).toList());
+        Source joined = generateSource(random.nextInt(1, 3), List.of(), 0);
+        List<String> aliases = concatenate(List.of("y"), joined.aliases());
+        String from = "%s y %s %s ON %s"
+                .formatted(
+                        table,
+                        chooseFrom("JOIN", "JOIN", "LEFT JOIN", "RIGHT JOIN", "STRAIGHT_JOIN"),
+                        joined.aliases().size() == 1 ? joined.text() : "(" + joined.text() + ")",
+                        generateComparison(List.of("y"), joined.aliases()));
+        String where = generateWhere(aliases, List.of(), 0);
+        String pair = "%s y %s %s z ON %s"
+                .formatted(
+                        table,
+                        chooseFrom("JOIN", "LEFT JOIN", "RIGHT JOIN"),
+                        random.nextInt(4) == 0 ? table : other,
+                        generateComparison(List.of("y"), List.of("z")));
+        String pairWhere = generateWhere(List.of("y", "z"), List.of(), MAX_DEPTH);
+        boolean isSelfJoin = pair.contains(table + " z");
+        return switch (random.nextInt(6)) {
+            case 0 -> chooseFrom("DELETE y FROM ", "DELETE FROM y USING ") + from + where;
+            case 1 -> "DELETE %s FROM %s%s".formatted(isSelfJoin ? "z" : "y, z", pair, pairWhere);
+            case 2 ->
+                "UPDATE %s SET y.a = y.b + 1%s%s"
+                        .formatted(pair, isSelfJoin ? "" : ", z.b = z.b + 1, z.s = 'n'", pairWhere);
+            case 3 ->
+                "UPDATE %s y %s (SELECT a, SUM(b) total FROM %s GROUP BY a) g ON g.a = y.%s SET y.u = y.m, y.m = g.total"
+                        .formatted(
+                                table,
+                                chooseFrom("JOIN", "LEFT JOIN"),
+                                chooseFrom(table, other),
+                                chooseFrom("id", "a", "b"));
+            default ->
+                "UPDATE %s SET %s%s"
+                        .formatted(from, chooseFrom("y.a = y.a + 1", "y.id = y.id + 10", "y.s = NULL, y.b = 2"), where);
+        };
+    }
+
     private Source generateSource(int tableCount, List<String> outerAliases, int depth) {
         if (tableCount == 1) {
             return generateTable(depth);

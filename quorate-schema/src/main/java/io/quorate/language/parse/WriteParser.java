@@ -1,9 +1,11 @@
 package io.quorate.language.parse;
 
+import io.quorate.base.ErrorCode;
 import io.quorate.base.SqlException;
 import io.quorate.language.syntax.Node;
 import io.quorate.language.syntax.Statement;
 import io.quorate.language.syntax.TableSource;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -35,16 +37,26 @@ record WriteParser(TokenCursor cursor) {
                 table, source.columns(), source.rows(), source.query(), ignore, replace, rowAlias, onDuplicate);
     }
 
-    Statement.Update readUpdate() {
+    Statement.DataStatement readUpdate() {
         cursor.expectKeywords("UPDATE");
         cursor.acceptKeywords("LOW_PRIORITY");
         boolean ignore = cursor.acceptKeywords("IGNORE");
-        TableSource.Named table = readSingleTable();
+        TableSource from = new TableParser(cursor).readSources();
         cursor.expectKeywords("SET");
-        return new Statement.Update(table, readAssignments(), readSelection(), ignore);
+        List<Statement.Assignment> assignments = readAssignments();
+        Statement.Selection selection = readSelection();
+        if (from instanceof TableSource.Named table) {
+            return new Statement.Update(table, assignments, selection, ignore);
+        }
+        if (!selection.orderBy().isEmpty() || selection.limit() != null) {
+            cursor.deferError(new SqlException(
+                    ErrorCode.INCORRECT_USAGE,
+                    "Incorrect usage of UPDATE and " + (selection.orderBy().isEmpty() ? "LIMIT" : "ORDER BY")));
+        }
+        return new Statement.JoinUpdate(from, assignments, selection.where(), ignore);
     }
 
-    Statement.Delete readDelete() {
+    Statement.DataStatement readDelete() {
         cursor.expectKeywords("DELETE");
         boolean ignore = false;
         while (cursor.isNextAnyOf("LOW_PRIORITY", "QUICK", "IGNORE")) {
@@ -56,11 +68,18 @@ record WriteParser(TokenCursor cursor) {
         if (startsWithFrom && !cursor.isNextAnyOf(".", ",", "USING")) {
             return new Statement.Delete(tables.readAlias(target), null, readSelection(), ignore);
         }
-        // Hibernate writes a single-table DELETE in the multiple-table syntax, which has no ORDER BY and LIMIT.
+        List<TableSource.Named> targets = new ArrayList<>(List.of(target));
         cursor.acceptKeywords(".", "*");
-        cursor.refuseAny("multiple-table DELETE", ",");
+        while (cursor.acceptKeywords(",")) {
+            targets.add(tables.readName());
+            cursor.acceptKeywords(".", "*");
+        }
         cursor.expectKeywords(startsWithFrom ? "USING" : "FROM");
-        return new Statement.Delete(readSingleTable(), target, readWhere(), ignore);
+        TableSource from = tables.readSources();
+        // Hibernate writes a single-table DELETE in the multiple-table syntax, which has no ORDER BY and LIMIT.
+        return from instanceof TableSource.Named table && targets.size() == 1
+                ? new Statement.Delete(table, target, readWhere(), ignore)
+                : new Statement.JoinDelete(from, targets, readWhere().where(), ignore);
     }
 
     private InsertSource readInsertSource() {
@@ -127,13 +146,6 @@ record WriteParser(TokenCursor cursor) {
         return !cursor.peekToken(1).hasText("(") && cursor.acceptKeywords("DEFAULT")
                 ? new Node.Default()
                 : new ExpressionParser(cursor).readExpression();
-    }
-
-    private TableSource.Named readSingleTable() {
-        if (new TableParser(cursor).readSources() instanceof TableSource.Named table) {
-            return table;
-        }
-        throw SqlException.unsupported("writes to multiple tables");
     }
 
     private Statement.Selection readSelection() {

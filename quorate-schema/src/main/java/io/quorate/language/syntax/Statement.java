@@ -51,6 +51,20 @@ public sealed interface Statement {
     record Delete(TableSource.Named table, TableSource.@Nullable Named target, Selection selection, boolean ignore)
             implements DataStatement {}
 
+    /** An UPDATE of a join, whose targets are the tables of the assigned columns. */
+    record JoinUpdate(
+            TableSource from,
+            List<Assignment> assignments,
+            @Nullable Node where,
+            boolean ignore) implements DataStatement {}
+
+    /** A DELETE of a join; each of {@code targets} is the name or the alias of one of its tables. */
+    record JoinDelete(
+            TableSource from,
+            List<TableSource.Named> targets,
+            @Nullable Node where,
+            boolean ignore) implements DataStatement {}
+
     /** {@code isTree} stands for FORMAT=TREE. */
     record Explain(DataStatement statement, boolean isTree) implements Statement {}
 

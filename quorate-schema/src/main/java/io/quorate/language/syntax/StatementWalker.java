@@ -3,6 +3,7 @@ package io.quorate.language.syntax;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -74,6 +75,11 @@ public final class StatementWalker {
                 addTarget(delete.table(), TableReference.Mode.SHARED);
                 walkSelection(delete.selection());
             }
+            case Statement.JoinUpdate update -> {
+                walkJoinOfWrite(update.from(), update.where());
+                walkAssignments(update.assignments());
+            }
+            case Statement.JoinDelete delete -> walkJoinOfWrite(delete.from(), delete.where());
             case Statement.Explain explain -> walkStatement(explain.statement());
             case Statement.SetVariables set -> {
                 defaultMode = TableReference.Mode.EXPRESSION_SOURCE;
@@ -94,27 +100,43 @@ public final class StatementWalker {
         defaultMode = sourceMode;
     }
 
+    /** Unlike an UPDATE of one table, these statements lock what they read at READ COMMITTED too, as in InnoDB. */
+    private void walkJoinOfWrite(TableSource from, @Nullable Node where) {
+        defaultMode = TableReference.Mode.SHARED;
+        walkSource(from, _ -> TableReference.Mode.POSSIBLE_TARGET, Statement.LockWait.WAIT);
+        walkPredicate(where);
+    }
+
     private void walkAssignments(List<Statement.Assignment> assignments) {
         assignments.forEach(assignment -> walkExpression(assignment.value()));
     }
 
-    /** As in MySQL, {@code locking} applies to neither derived tables nor subqueries. */
     private void walkSource(@Nullable TableSource source, Statement.@Nullable Locking locking) {
+        walkSource(
+                source,
+                table -> locking == null || !locking.appliesTo(table)
+                        ? null
+                        : locking.exclusive() ? TableReference.Mode.EXCLUSIVE : TableReference.Mode.SHARED,
+                locking == null ? Statement.LockWait.WAIT : locking.lockWait());
+    }
+
+    /** {@code modes} returns null for the default mode. As in MySQL, it applies to neither derived tables nor subqueries. */
+    private void walkSource(
+            @Nullable TableSource source,
+            Function<TableSource.Named, TableReference.@Nullable Mode> modes,
+            Statement.LockWait lockWait) {
         switch (source) {
             case null -> {}
-            case TableSource.Named table ->
+            case TableSource.Named table -> {
+                TableReference.Mode mode = modes.apply(table);
                 tables.add(
-                        locking == null || !locking.appliesTo(table)
+                        mode == null
                                 ? new TableReference(table, defaultMode, Statement.LockWait.WAIT)
-                                : new TableReference(
-                                        table,
-                                        locking.exclusive()
-                                                ? TableReference.Mode.EXCLUSIVE
-                                                : TableReference.Mode.SHARED,
-                                        locking.lockWait()));
+                                : new TableReference(table, mode, lockWait));
+            }
             case TableSource.Join join -> {
-                walkSource(join.left(), locking);
-                walkSource(join.right(), locking);
+                walkSource(join.left(), modes, lockWait);
+                walkSource(join.right(), modes, lockWait);
                 walkPredicate(join.condition());
             }
             case TableSource.Derived derived -> derived.branches().forEach(this::walkStatement);

@@ -10,6 +10,8 @@ public record TableReference(TableSource.Named source, Mode mode, Statement.Lock
         /** A table that SET or DO reads: shared locks if the session can take any, and otherwise a snapshot. */
         EXPRESSION_SOURCE,
         SHARED,
+        /** A table in the join of an UPDATE or DELETE: shared locks, unless the planner finds that it is a target. */
+        POSSIBLE_TARGET,
         /** FOR UPDATE, or the target of a write. */
         EXCLUSIVE;
 

@@ -1,10 +1,19 @@
 package io.quorate.language.syntax;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** An operand of FROM. */
 public sealed interface TableSource {
+    /** Returns the tables and derived tables of this operand in the order of the text. */
+    default List<TableSource> listTables() {
+        return this instanceof Join join
+                ? Stream.concat(join.left().listTables().stream(), join.right().listTables().stream())
+                        .toList()
+                : List.of(this);
+    }
+
     /** A table; {@code alias} equals {@code name} unless {@code aliased}. */
     record Named(@Nullable String database, String name, String alias, boolean aliased, List<IndexHint> hints)
             implements TableSource {}

@@ -65,8 +65,8 @@ public final class Explanation {
                 switch (explain.statement()) {
                     case Statement.Select _ -> plan.subqueries().isEmpty() ? "SIMPLE" : "PRIMARY";
                     case Statement.Insert insert -> insert.replace() ? "REPLACE" : "INSERT";
-                    case Statement.Update _ -> "UPDATE";
-                    case Statement.Delete _ -> "DELETE";
+                    case Statement.Update _, Statement.JoinUpdate _ -> "UPDATE";
+                    case Statement.Delete _, Statement.JoinDelete _ -> "DELETE";
                 });
         for (StatementPlan.Subquery subquery : plan.subqueries()) {
             explanation.addQuery(subquery.rows(), subquery.constant() ? "SUBQUERY" : "DEPENDENT SUBQUERY");

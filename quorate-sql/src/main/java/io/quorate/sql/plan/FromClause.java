@@ -68,6 +68,14 @@ final class FromClause {
         return relations;
     }
 
+    /** Gives a user table exclusive locks, and returns it. Call it before the join is planned. */
+    TableUse markAsTarget(int tableIndex) {
+        Relation.UserTable table = (Relation.UserTable) relations.get(tableIndex);
+        TableUse target = scope.getPlanning().tables().markAsTarget(table.use());
+        relations.set(tableIndex, new Relation.UserTable(table.entries(), target));
+        return target;
+    }
+
     /** Returns the position of the first column of a table, or the width of a row for the number of tables. */
     int getOffset(int tableIndex) {
         return offsets.get(tableIndex);

@@ -106,7 +106,7 @@ final class PlanPrinter {
                         switch (scan.table().getMode()) {
                             case SNAPSHOT -> "";
                             case WRITE_SOURCE -> ", with shared locks at REPEATABLE READ";
-                            case SHARED, EXPRESSION_SOURCE -> ", with shared locks";
+                            case SHARED, EXPRESSION_SOURCE, POSSIBLE_TARGET -> ", with shared locks";
                             case EXCLUSIVE -> ", with exclusive locks";
                         });
     }

@@ -8,7 +8,9 @@ import io.quorate.language.syntax.TableSource;
 import io.quorate.sql.metadata.MetadataService;
 import io.quorate.store.catalog.Catalog;
 import io.quorate.transaction.TableLayout;
+import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,17 +61,34 @@ public record PlanningContext(
 
     /** Returns the table of {@code statement}, or throws error 1109 if its target names another one. */
     public TableUse useDeleteTarget(Statement.Delete statement) {
-        TableSource.Named table = statement.table();
-        TableSource.Named target = statement.target();
+        if (statement.target() != null) {
+            var _ = findDeleteTarget(statement.target(), List.of(statement.table()));
+        }
+        return useTable(statement.table());
+    }
 
-        if (target != null
-                && (!target.name().equals(table.alias())
-                        || (table.aliased()
-                                ? target.database() != null
-                                : !resolveDatabase(target).equals(resolveDatabase(table))))) {
+    /** Returns the index of the one of {@code tables} that {@code target} denotes, or throws error 1109 or 1066. */
+    int findDeleteTarget(TableSource.Named target, List<TableSource> tables) {
+        int[] matches = IntStream.range(0, tables.size())
+                .filter(index -> denotesTable(target, tables.get(index)))
+                .toArray();
+        if (matches.length == 0) {
             throw new SqlException(
                     ErrorCode.UNKNOWN_TABLE_REFERENCE, "Unknown table '" + target.name() + "' in MULTI DELETE");
         }
-        return useTable(table);
+        if (matches.length > 1) {
+            throw SqlException.duplicateAlias(target.name());
+        }
+        return matches[0];
+    }
+
+    private boolean denotesTable(TableSource.Named target, TableSource source) {
+        if (source instanceof TableSource.Named table) {
+            return target.name().equals(table.alias())
+                    && (table.aliased()
+                            ? target.database() == null
+                            : resolveDatabase(target).equals(resolveDatabase(table)));
+        }
+        return target.database() == null && target.name().equals(((TableSource.Derived) source).alias());
     }
 }

@@ -164,6 +164,10 @@ public final class Scope {
         return position;
     }
 
+    public int getColumnCount() {
+        return entries.size();
+    }
+
     public ResultColumn getColumn(int position) {
         return entries.get(position).column();
     }

@@ -8,8 +8,13 @@ import io.quorate.transaction.TableLayout;
  * One reference of a plan to a user table.
  *
  * @param index its position in {@link StatementPlan#tables}
+ * @param isTargetOfJoin whether the planner has given a possible target exclusive locks
  */
-public record TableUse(int index, TableLayout table, TableReference reference) {
+public record TableUse(int index, TableLayout table, TableReference reference, boolean isTargetOfJoin) {
+    TableUse(int index, TableLayout table, TableReference reference) {
+        this(index, table, reference, false);
+    }
+
     public long getTableId() {
         return table.getDefinition().id();
     }

@@ -41,6 +41,19 @@ public final class TableUses {
         });
     }
 
+    /** Returns {@code use}, a possible target that no plan node reads yet, with exclusive locks. */
+    TableUse markAsTarget(TableUse use) {
+        TableSource.Named source = use.reference().source();
+        TableUse target = new TableUse(
+                use.index(),
+                use.table(),
+                new TableReference(source, TableReference.Mode.EXCLUSIVE, Statement.LockWait.WAIT),
+                true);
+        uses.set(use.index(), target);
+        usesBySource.put(source, target);
+        return target;
+    }
+
     /** Adds a table that the statement does not name, and whose rows it locks because of a foreign key. */
     public TableUse addRelatedUse(TableLayout table, boolean exclusive) {
         TableDefinition definition = table.getDefinition();

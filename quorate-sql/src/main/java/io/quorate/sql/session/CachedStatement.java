@@ -19,6 +19,8 @@ import io.quorate.sql.plan.QueryPlanner;
 import io.quorate.sql.plan.StatementPlan;
 import io.quorate.sql.write.DeletePlan;
 import io.quorate.sql.write.InsertPlan;
+import io.quorate.sql.write.JoinDeletePlan;
+import io.quorate.sql.write.JoinUpdatePlan;
 import io.quorate.sql.write.UpdatePlan;
 import io.quorate.sql.write.WritePlan;
 import io.quorate.store.catalog.Catalog;
@@ -149,6 +151,8 @@ final class CachedStatement {
                 case Statement.Insert insert -> InsertPlan.of(insert, planning);
                 case Statement.Update update -> new UpdatePlan(update, planning);
                 case Statement.Delete delete -> new DeletePlan(delete, planning);
+                case Statement.JoinUpdate update -> new JoinUpdatePlan(update, planning);
+                case Statement.JoinDelete delete -> new JoinDeletePlan(delete, planning);
             };
         } catch (SqlException e) {
             // Planning is not strict, and a strict write fails on the warning that precedes this error.

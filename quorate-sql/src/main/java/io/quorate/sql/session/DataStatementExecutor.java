@@ -170,6 +170,8 @@ record DataStatementExecutor(StatementRunner runner, Execution execution) {
             case Statement.Insert insert -> insert.ignore();
             case Statement.Update update -> update.ignore();
             case Statement.Delete delete -> delete.ignore();
+            case Statement.JoinUpdate update -> update.ignore();
+            case Statement.JoinDelete delete -> delete.ignore();
             case Statement.Select _ -> false;
         };
     }

@@ -127,7 +127,7 @@ final class StatementAdmission {
         SqlSession session = execution.session;
         session.checkRole(Role.WRITER, "Changing or locking rows");
         session.transactions.checkEpoch();
-        if (hasMode(mode -> mode == TableReference.Mode.EXCLUSIVE)) {
+        if (hasMode(mode -> mode == TableReference.Mode.EXCLUSIVE || mode == TableReference.Mode.POSSIBLE_TARGET)) {
             session.transactions.checkWritable();
         }
         long epoch = session.requireWritableEpoch();
@@ -140,6 +140,7 @@ final class StatementAdmission {
     /** The second step, for all tables of a plan. */
     void admitTables(List<TableUse> planTables) {
         tables = planTables;
+        checkTargetLocks();
         handles = new TableHandle[tables.size()];
         boolean locksRows = false;
         for (TableUse use :
@@ -211,7 +212,7 @@ final class StatementAdmission {
             case SNAPSHOT -> false;
             case WRITE_SOURCE -> execution.getTransaction().isRepeatableRead() && !hasReplacingSnapshot(use);
             case EXPRESSION_SOURCE -> expressionEpoch != CommitService.NO_EPOCH && !hasReplacingSnapshot(use);
-            case SHARED -> !hasReplacingSnapshot(use);
+            case SHARED, POSSIBLE_TARGET -> !hasReplacingSnapshot(use);
             case EXCLUSIVE -> true;
         };
     }
@@ -261,6 +262,22 @@ final class StatementAdmission {
                         source.alias(),
                         lock -> isFirstUse && lock.coversTable(catalog, database, source),
                         reference.mode() == TableReference.Mode.EXCLUSIVE);
+            }
+        }
+    }
+
+    /** Only the plan tells which tables of a join the statement changes, and which so need a WRITE lock. */
+    private void checkTargetLocks() {
+        SessionLocks locks = execution.session.transactions.locks;
+        if (!locks.holdsTableLocks()) {
+            return;
+        }
+        Catalog catalog = execution.session.services.store.getCatalog();
+        for (TableUse use : tables) {
+            TableSource.Named source = use.reference().source();
+            if (use.isTargetOfJoin()) {
+                String database = use.table().getDefinition().database();
+                locks.checkTableLock(source.alias(), lock -> lock.coversTable(catalog, database, source), true);
             }
         }
     }

@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The assignment of an expression to a column; a null {@code source} stands for DEFAULT. */
@@ -32,6 +33,11 @@ record ColumnAssignment(int position, @Nullable Evaluator source) {
 
     /** Returns a binder for assigned values. If {@code scope} has a second copy of the {@code targets}, VALUES() refers to it. */
     static ExpressionBinder createBinder(Scope scope, Scope targets, TableLayout table) {
+        return createBinder(scope, targets, table::getColumn);
+    }
+
+    /** {@code columns} returns the definition of the column at a position of {@code targets}. */
+    static ExpressionBinder createBinder(Scope scope, Scope targets, IntFunction<Column> columns) {
         return scope.createBinder((node, binder) -> {
             if (!(node instanceof Node.Call call
                     && call.arguments().size() == 1
@@ -40,11 +46,11 @@ record ColumnAssignment(int position, @Nullable Evaluator source) {
             }
             int position = targets.getPosition(name, CLAUSE);
             if (call.name().equals("DEFAULT")) {
-                return scope.bindColumn(position).withEvaluator(bindDefaultFunction(table.getColumn(position)));
+                return scope.bindColumn(position).withEvaluator(bindDefaultFunction(columns.apply(position)));
             }
             return scope.equals(targets)
                     ? binder.bindNode(Node.Literal.NULL)
-                    : scope.bindColumn(position + table.getColumnCount());
+                    : scope.bindColumn(position + targets.getColumnCount());
         });
     }
 

@@ -2,6 +2,7 @@ package io.quorate.sql.write;
 
 import static java.util.Objects.requireNonNull;
 
+import io.quorate.language.syntax.TableReference;
 import io.quorate.schema.Column;
 import io.quorate.schema.ForeignKey;
 import io.quorate.schema.ForeignKeyLink;
@@ -103,6 +104,17 @@ final class ForeignKeyPlan {
 
     boolean isTargetReferenced() {
         return isTargetReferenced;
+    }
+
+    /** Returns whether a cascade can change rows of {@code other}, a table other than the target. */
+    boolean cascadesTo(TableUse other) {
+        TableUse use = usesByTableId.get(other.getTableId());
+        return use != null && use.getMode() == TableReference.Mode.EXCLUSIVE;
+    }
+
+    /** Returns whether a check or a cascade can access {@code other}. */
+    boolean accessesTable(TableUse other) {
+        return usesByTableId.containsKey(other.getTableId());
     }
 
     /** Returns whether a cascade can change other rows of the statement's target. */

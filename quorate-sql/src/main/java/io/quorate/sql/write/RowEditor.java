@@ -123,10 +123,15 @@ final class RowEditor {
 
     /** The first step of {@link #updateRow}. */
     void assignColumns(@Nullable Object[] row, List<ColumnAssignment> assignments) {
+        assignColumns(row, row, assignments);
+    }
+
+    /** Evaluates {@code assignments} on {@code sourceRow}, and stores their values in {@code row}. */
+    void assignColumns(@Nullable Object[] sourceRow, @Nullable Object[] row, List<ColumnAssignment> assignments) {
         for (ColumnAssignment assignment : assignments) {
             int position = assignment.position();
             if (assignment.source() != null) {
-                row[position] = coerceValue(assignment.source().evaluate(row, context), position);
+                row[position] = coerceValue(assignment.source().evaluate(sourceRow, context), position);
             } else if (!table.getColumn(position).isGenerated()) {
                 row[position] = getDefaultValue(table.getColumn(position), context);
             }

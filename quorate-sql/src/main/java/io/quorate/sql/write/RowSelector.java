@@ -59,14 +59,22 @@ final class RowSelector {
 
     List<LockedRow> lockRows(TableWrites writes, ExecutionContext context) {
         if (restriction != null
-                && Objects.equals(context.getSessionAccess().getSystemVariable("sql_safe_updates", false), 1L)
+                && hasSafeUpdates(context)
                 && read.limit().isUnlimited(context)
                 && !restriction.excludesKeys(context)) {
-            throw new SqlException(
-                    ErrorCode.UPDATE_WITHOUT_KEY,
-                    "You are using safe update mode and you tried to update a table without a WHERE that uses a KEY column.");
+            throw createSafeUpdatesError();
         }
         return read.lockRows(writes, context);
+    }
+
+    static boolean hasSafeUpdates(ExecutionContext context) {
+        return Objects.equals(context.getSessionAccess().getSystemVariable("sql_safe_updates", false), 1L);
+    }
+
+    static SqlException createSafeUpdatesError() {
+        return new SqlException(
+                ErrorCode.UPDATE_WITHOUT_KEY,
+                "You are using safe update mode and you tried to update a table without a WHERE that uses a KEY column.");
     }
 
     /** Returns the LIMIT that ends the scan, or {@link Long#MAX_VALUE} if there is none or it applies to a sort. */

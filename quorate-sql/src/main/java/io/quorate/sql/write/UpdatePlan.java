@@ -49,9 +49,13 @@ public final class UpdatePlan implements WritePlan {
                     editor.updateRow(row, row.getValues().clone(), assignments) == RowEditor.Outcome.CHANGED ? 1 : 0;
             editor.finishRow();
         }
+        return createResult(rows.size(), changedCount, context);
+    }
+
+    static UpdateResult createResult(int matchedCount, int changedCount, ExecutionContext context) {
         return new UpdateResult(
-                context.getSessionAccess().getOptions().foundRows() ? rows.size() : changedCount,
+                context.getSessionAccess().getOptions().foundRows() ? matchedCount : changedCount,
                 context.getAssignedInsertId(),
-                UpdateResult.formatUpdateSummary(rows.size(), changedCount, context.getWarningCount()));
+                UpdateResult.formatUpdateSummary(matchedCount, changedCount, context.getWarningCount()));
     }
 }
