@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param nodeMemory the memory budget of each node, or null to derive it from the machine
  * @param logRetention the most log that a node keeps for absent members and the binary log, or null for the default
  * @param binlogRetentionHours for how long a node keeps the binary log, as far as it fits
+ * @param slowQueryMillis the duration from which a node logs a statement
  * @param coordinatorGroup the group whose tables hold the coordinators' state
  */
 public record ClusterConfig(
@@ -24,11 +25,13 @@ public record ClusterConfig(
         @Nullable ByteSize nodeMemory,
         @Nullable ByteSize logRetention,
         int binlogRetentionHours,
+        int slowQueryMillis,
         String coordinatorGroup,
         List<GroupConfig> groups,
         List<RouterConfig> routers,
         List<CoordinatorConfig> coordinators) {
     public static final int DEFAULT_BINLOG_RETENTION_HOURS = 24;
+    public static final int DEFAULT_SLOW_QUERY_MILLIS = 1000;
 
     public ClusterConfig {
         groups = List.copyOf(groups);
@@ -44,6 +47,7 @@ public record ClusterConfig(
                 nodeMemory,
                 logRetention,
                 binlogRetentionHours,
+                slowQueryMillis,
                 coordinatorGroup,
                 newGroups,
                 routers,
@@ -58,6 +62,7 @@ public record ClusterConfig(
                 newNodeMemory,
                 logRetention,
                 binlogRetentionHours,
+                slowQueryMillis,
                 coordinatorGroup,
                 groups,
                 routers,

@@ -75,6 +75,9 @@ public final class ClusterFile {
         if (config.binlogRetentionHours() != ClusterConfig.DEFAULT_BINLOG_RETENTION_HOURS) {
             root.put("binlog_retention_hours", config.binlogRetentionHours());
         }
+        if (config.slowQueryMillis() != ClusterConfig.DEFAULT_SLOW_QUERY_MILLIS) {
+            root.put("slow_query_milliseconds", config.slowQueryMillis());
+        }
         if (config.logRetention() != null) {
             root.put("log_retention", config.logRetention().toString());
         }

@@ -18,6 +18,7 @@ final class ClusterFileParser {
             "node_memory",
             "log_retention",
             "binlog_retention_hours",
+            "slow_query_milliseconds",
             "coordinator_group",
             "groups",
             "routers",
@@ -71,6 +72,8 @@ final class ClusterFileParser {
                 root.findValue("log_retention", ByteSize::parse).orElse(null),
                 root.findValue("binlog_retention_hours", ClusterFileParser::parseHours)
                         .orElse(ClusterConfig.DEFAULT_BINLOG_RETENTION_HOURS),
+                root.findValue("slow_query_milliseconds", ClusterFileParser::parseMillis)
+                        .orElse(ClusterConfig.DEFAULT_SLOW_QUERY_MILLIS),
                 coordinatorGroup,
                 groups,
                 root.getItems("routers", ROUTER_KEYS).stream()
@@ -142,6 +145,13 @@ final class ClusterFileParser {
     private static int parseHours(String text) {
         if (!text.matches("\\d{1,5}")) {
             throw new IllegalArgumentException("'" + text + "', expected a number of hours from 0 to 99999");
+        }
+        return Integer.parseInt(text);
+    }
+
+    private static int parseMillis(String text) {
+        if (!text.matches("\\d{1,9}")) {
+            throw new IllegalArgumentException("'" + text + "', expected a number of milliseconds from 0 to 999999999");
         }
         return Integer.parseInt(text);
     }

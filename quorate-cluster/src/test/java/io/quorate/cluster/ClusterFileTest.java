@@ -59,6 +59,14 @@ class ClusterFileTest {
     }
 
     @Test
+    void keepsSlowQueryThresholdWhenFileIsWritten() throws IOException {
+        assertThat(readText(VALID_FILE).slowQueryMillis()).isEqualTo(1000);
+        ClusterConfig config = readText(VALID_FILE + "slow_query_milliseconds: 50\n");
+        ClusterFile.write(config);
+        assertThat(ClusterFile.read(config.file()).slowQueryMillis()).isEqualTo(50);
+    }
+
+    @Test
     void readsByteOrderMarkAndWindowsLineEndings() throws IOException {
         assertThat(readText("\uFEFF" + VALID_FILE.replace("\n", "\r\n"))).isEqualTo(readText(VALID_FILE));
     }
@@ -68,6 +76,7 @@ class ClusterFileTest {
             version: 1          | version: 2             | line 1: version=2 is not supported
             version: 1          | memory_profile: huge   | line 1: invalid memory_profile: 'huge'
             version: 1          | coordinator_group: g2  | line 1: coordinator_group 'g2' is not under 'groups'
+            version: 1          | slow_query_milliseconds: 1s | line 1: invalid slow_query_milliseconds: '1s'
             name: g1            | name: all              | line 3: group name 'all' is reserved
             id: n1              | id: ../n1              | line 5: invalid id: '../n1' is not a name
             zone: a             | `# no zone`            | line 5: missing key 'zone'

@@ -11,8 +11,11 @@ import io.quorate.testing.SampleTable;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import tools.jackson.databind.JsonNode;
@@ -56,6 +59,26 @@ class OperatorCommandsIT {
         assertThat(openPage(primary, "/metrics").getInputStream())
                 .asString(UTF_8)
                 .contains("quorate_node_primary{group=\"g1\",node=\"" + primary + "\"} 1");
+    }
+
+    @Test
+    void logsSlowQueryWithoutLiterals() throws IOException, SQLException {
+        String primary = CLUSTER.waitForPrimary("g1");
+        CLUSTER.executeSql("g1", "SELECT SLEEP(1.01), 'secret' /* secret */");
+        Path logFile = CLUSTER.getProcess(primary).getLogFile();
+        Pattern line = Pattern.compile("slow query: .* digest=(\\w+) statement=SELECT SLEEP \\(\\.{3}\\), \\?\\R");
+
+        Polling.waitUntil(
+                "the node has logged the query",
+                () -> line.matcher(Files.readString(logFile)).find());
+
+        String log = Files.readString(logFile);
+        String digest = line.matcher(log).results().findFirst().orElseThrow().group(1);
+        assertThat(log).doesNotContain("secret");
+        assertThat(openPage(primary, "/metrics").getInputStream())
+                .asString(UTF_8)
+                .contains("quorate_statements_total{digest=\"" + digest + "\"} 1", "quorate_slow_statements_total")
+                .doesNotContain("SLEEP");
     }
 
     @Test

@@ -74,6 +74,7 @@ class RouterConnectionResetIT {
                 original.nodeMemory(),
                 original.logRetention(),
                 original.binlogRetentionHours(),
+                original.slowQueryMillis(),
                 original.coordinatorGroup(),
                 List.of(new GroupConfig(RouterClient.GROUP, proxy.listProxiedNodes())),
                 List.of(config),

@@ -42,6 +42,7 @@ import io.quorate.node.event.EventReplicator;
 import io.quorate.node.health.HealthMonitor;
 import io.quorate.node.identity.IdentityMonitor;
 import io.quorate.node.memory.MemoryGovernor;
+import io.quorate.node.metrics.StatementMetrics;
 import io.quorate.node.metrics.TrafficMonitor;
 import io.quorate.node.migration.BuildWorkers;
 import io.quorate.node.migration.MigrationService;
@@ -72,6 +73,8 @@ import io.quorate.replication.OperationResult;
 import io.quorate.replication.Role;
 import io.quorate.replication.RoleState;
 import io.quorate.sql.api.DdlService;
+import io.quorate.sql.overload.AdmissionControl;
+import io.quorate.sql.session.SlowQueryLog;
 import io.quorate.sql.session.SqlEngine;
 import io.quorate.store.KeyspaceMover;
 import io.quorate.store.PreparedSnapshot;
@@ -382,8 +385,17 @@ public final class Node implements AutoCloseable {
 
     private SqlEngine createSqlEngine(DdlService ddlService) {
         CommitService commits = driver.getCommitService();
-        SqlEngine engine =
-                resources.register(new SqlEngine(store, new DirectStoreReader(store), commits, ddlService, binaryLog));
+        SlowQueryLog slowQueries =
+                SlowQueryLog.create(Duration.ofMillis(options.cluster().slowQueryMillis()));
+        SqlEngine engine = resources.register(new SqlEngine(
+                store,
+                new DirectStoreReader(store),
+                commits,
+                ddlService,
+                binaryLog,
+                new AdmissionControl(commits),
+                slowQueries));
+        StatementMetrics.registerMetrics(registry, engine, slowQueries);
         driver.getReplica().addStateListener(() -> {
             if (commits.getWritableEpoch() == CommitService.NO_EPOCH) {
                 engine.handleStepDown();

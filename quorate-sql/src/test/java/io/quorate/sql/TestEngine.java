@@ -11,6 +11,7 @@ import io.quorate.sql.api.DdlService;
 import io.quorate.sql.api.RowSet;
 import io.quorate.sql.api.StatementContext;
 import io.quorate.sql.overload.AdmissionControl;
+import io.quorate.sql.session.SlowQueryLog;
 import io.quorate.sql.session.SqlEngine;
 import io.quorate.store.GroupVersion;
 import io.quorate.store.Store;
@@ -60,7 +61,8 @@ public final class TestEngine implements DdlService, AutoCloseable {
                 log,
                 this,
                 () -> Optional.ofNullable(binaryLog),
-                new AdmissionControl(log, MAX_CONCURRENCY, admissionNanos::get, _ -> {}));
+                new AdmissionControl(log, MAX_CONCURRENCY, admissionNanos::get, _ -> {}),
+                SlowQueryLog.DISABLED);
         CatalogChange creation = new CatalogChange.CreateDatabase(new DatabaseDefinition("test", Collation.DEFAULT));
         changeCatalog(1, new CatalogEntry(List.of(creation), List.of(), null)).join();
     }

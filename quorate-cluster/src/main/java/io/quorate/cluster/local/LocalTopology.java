@@ -34,6 +34,7 @@ public record LocalTopology(
                 null,
                 null,
                 ClusterConfig.DEFAULT_BINLOG_RETENTION_HOURS,
+                ClusterConfig.DEFAULT_SLOW_QUERY_MILLIS,
                 groups.getFirst().name(),
                 groups,
                 IntStream.range(0, routerCount).mapToObj(this::createRouter).toList(),

@@ -82,6 +82,7 @@ class RepeatedRecoveryIT {
                 config.nodeMemory(),
                 config.logRetention(),
                 config.binlogRetentionHours(),
+                config.slowQueryMillis(),
                 config.coordinatorGroup(),
                 List.of(groupEditor.apply(config.getGroup(GROUP))),
                 config.routers(),

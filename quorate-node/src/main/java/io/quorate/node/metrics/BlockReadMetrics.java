@@ -51,7 +51,7 @@ public final class BlockReadMetrics {
                 .register(registry);
     }
 
-    private static void registerCounter(PrometheusRegistry registry, String name, String help, LongSupplier value) {
+    static void registerCounter(PrometheusRegistry registry, String name, String help, LongSupplier value) {
         CounterWithCallback.builder()
                 .name(name)
                 .help(help)

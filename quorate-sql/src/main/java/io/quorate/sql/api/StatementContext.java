@@ -99,6 +99,9 @@ public interface StatementContext {
     /** Returns the sessions that this session's role may see. */
     List<SessionSummary> listSessions();
 
+    /** Returns the totals of all accounts' statements on this node, or throws error 1142 unless the role is admin. */
+    List<DigestSummary> listDigests();
+
     default ForeignKeyMode getForeignKeyMode() {
         return ForeignKeyMode.ofSession("ON".equals(listSystemVariables(false).get("foreign_key_checks")));
     }

@@ -6,6 +6,7 @@ import io.quorate.schema.Collation;
 import io.quorate.schema.DatabaseDefinition;
 import io.quorate.schema.TableDefinition;
 import io.quorate.schema.value.ValueFormat;
+import io.quorate.sql.api.DigestSummary;
 import io.quorate.sql.api.StatementContext;
 import io.quorate.store.ReadView;
 import io.quorate.store.Store;
@@ -23,6 +24,8 @@ import java.util.stream.Stream;
 
 /** Produces the rows of the system tables for one statement, from one view of the store. */
 record SystemRows(Store store, ReadView view, StatementContext context) {
+    private static final long PICOSECONDS_PER_NANOSECOND = 1000;
+
     /** Returns the rows of a system table; those that describe user tables are limited to {@code tables}. */
     Stream<MetadataRow> readRows(SystemTables.SystemTable systemTable, List<TableDefinition> tables) {
         Stream<TableRows> tableRows = tables.stream().map(TableRows::new);
@@ -52,6 +55,8 @@ record SystemRows(Store store, ReadView view, StatementContext context) {
                         .map(word -> new MetadataRow().set("WORD", word).set("RESERVED", 1));
             case "information_schema.processlist" ->
                 context.listSessions().stream().map(SystemRows::describeSession);
+            case "performance_schema.events_statements_summary_by_digest" ->
+                context.listDigests().stream().map(SystemRows::describeDigest);
             case "performance_schema.global_variables" -> describeVariables(context.listSystemVariables(true));
             case "performance_schema.session_variables" -> describeVariables(context.listSystemVariables(false));
             case "performance_schema.global_status", "performance_schema.session_status" ->
@@ -148,6 +153,19 @@ record SystemRows(Store store, ReadView view, StatementContext context) {
                 .set("COMMENT", "Alias of Quorate's replicated storage")
                 .setAll("YES", "TRANSACTIONS", "SAVEPOINTS")
                 .set("XA", "NO");
+    }
+
+    private static MetadataRow describeDigest(DigestSummary summary) {
+        return new MetadataRow()
+                .set("DIGEST", summary.digest().id())
+                .set("DIGEST_TEXT", summary.digest().text())
+                .set("COUNT_STAR", summary.count())
+                .set("SUM_TIMER_WAIT", PICOSECONDS_PER_NANOSECOND * summary.totalNanos())
+                .set("AVG_TIMER_WAIT", PICOSECONDS_PER_NANOSECOND * (summary.totalNanos() / summary.count()))
+                .set("MAX_TIMER_WAIT", PICOSECONDS_PER_NANOSECOND * summary.maxNanos())
+                .set("SUM_ERRORS", summary.errorCount())
+                .set("SUM_ROWS_AFFECTED", summary.affectedRowCount())
+                .set("SUM_ROWS_SENT", summary.sentRowCount());
     }
 
     private static MetadataRow describeSession(StatementContext.SessionSummary session) {

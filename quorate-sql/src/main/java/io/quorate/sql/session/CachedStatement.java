@@ -5,6 +5,7 @@ import io.quorate.base.SqlException;
 import io.quorate.language.expression.Binding;
 import io.quorate.language.expression.EvaluationContext;
 import io.quorate.language.parse.ParsedStatement;
+import io.quorate.language.parse.StatementDigest;
 import io.quorate.language.parse.StatementParser;
 import io.quorate.language.parse.StatementText;
 import io.quorate.language.runtime.SqlMode;
@@ -84,12 +85,18 @@ final class CachedStatement {
     private final StatementText text;
     private final ParsedStatement parsed;
     private final List<TableReference> tableReferences;
+    private final StatementDigest digest;
     private volatile List<Variant> variants = List.of();
 
     CachedStatement(StatementText text) {
         this.text = text;
         this.parsed = StatementParser.parseStatement(text);
         tableReferences = StatementWalker.listTables(parsed.statement());
+        digest = StatementDigest.of(text);
+    }
+
+    StatementDigest getDigest() {
+        return digest;
     }
 
     List<TableReference> getTableReferences() {

@@ -10,6 +10,7 @@ import io.quorate.language.runtime.WorkerSlots;
 import io.quorate.schema.TableDefinition;
 import io.quorate.sql.api.BinaryLog;
 import io.quorate.sql.api.DdlService;
+import io.quorate.sql.api.DigestSummary;
 import io.quorate.sql.api.Session;
 import io.quorate.sql.ddl.DdlExecutor;
 import io.quorate.sql.metadata.MetadataService;
@@ -19,6 +20,7 @@ import io.quorate.transaction.AbortedWriter;
 import io.quorate.transaction.RowNumbering;
 import io.quorate.transaction.StoreReader;
 import io.quorate.transaction.TransactionManager;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -42,6 +44,8 @@ public final class EngineServices {
     final MetadataService metadata;
     final StatementCache statements = new StatementCache(SqlLimits.MAX_PREPARED_STATEMENT_BYTES);
     final StatementResolver resolver = new StatementResolver(statements);
+    final DigestStatistics digests = new DigestStatistics(System::nanoTime);
+    final SlowQueryLog slowQueries;
     final NamedLocks namedLocks;
     final AdmissionControl admissionControl;
     final Semaphore memoryPool = MemoryAccount.createPool(Runtime.getRuntime().maxMemory() / MEMORY_POOL_DIVISOR);
@@ -64,7 +68,9 @@ public final class EngineServices {
             CommitService commitService,
             DdlService ddlService,
             BinaryLog binaryLog,
-            AdmissionControl admissionControl) {
+            AdmissionControl admissionControl,
+            SlowQueryLog slowQueries) {
+        this.slowQueries = slowQueries;
         this.admissionControl = admissionControl;
         this.binaryLog = binaryLog;
         this.storeReader = storeReader;
@@ -86,6 +92,10 @@ public final class EngineServices {
 
     public TransactionManager getTransactions() {
         return transactions;
+    }
+
+    public List<DigestSummary> listDigests() {
+        return digests.listSummaries();
     }
 
     public TransactionDrain getDrain() {

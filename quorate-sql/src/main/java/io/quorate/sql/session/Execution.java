@@ -14,6 +14,7 @@ import io.quorate.language.function.ExpressionBinder;
 import io.quorate.language.parse.LexicalMode;
 import io.quorate.language.runtime.ExecutionControl;
 import io.quorate.language.runtime.MemoryAccount;
+import io.quorate.language.runtime.Role;
 import io.quorate.language.runtime.SessionOptions;
 import io.quorate.language.runtime.SqlMode;
 import io.quorate.language.runtime.StatementMemory;
@@ -21,6 +22,7 @@ import io.quorate.language.syntax.Node;
 import io.quorate.language.syntax.Statement;
 import io.quorate.schema.TableDefinition;
 import io.quorate.sql.api.BinaryLog;
+import io.quorate.sql.api.DigestSummary;
 import io.quorate.sql.api.PreparedStatement;
 import io.quorate.sql.api.ResultColumn;
 import io.quorate.sql.api.SchemaLock;
@@ -510,6 +512,12 @@ final class Execution implements ExecutionContext, StatementContext {
     @Override
     public Map<String, Object> listUserVariables() {
         return session.state.listUserVariables();
+    }
+
+    @Override
+    public List<DigestSummary> listDigests() {
+        session.checkRole(Role.ADMIN, "Reading statement digests");
+        return session.services.listDigests();
     }
 
     @Override

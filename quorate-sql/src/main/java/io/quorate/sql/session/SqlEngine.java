@@ -6,6 +6,7 @@ import io.quorate.language.runtime.SessionOptions;
 import io.quorate.schema.TableDefinition;
 import io.quorate.sql.api.BinaryLog;
 import io.quorate.sql.api.DdlService;
+import io.quorate.sql.api.DigestSummary;
 import io.quorate.sql.api.Session;
 import io.quorate.sql.overload.AdmissionControl;
 import io.quorate.store.Store;
@@ -15,6 +16,7 @@ import io.quorate.transaction.RowNumbering;
 import io.quorate.transaction.StoreReader;
 import io.quorate.transaction.TableHold;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +43,14 @@ public final class SqlEngine implements AutoCloseable {
             CommitService commitService,
             DdlService ddlService,
             BinaryLog binaryLog) {
-        this(store, storeReader, commitService, ddlService, binaryLog, new AdmissionControl(commitService));
+        this(
+                store,
+                storeReader,
+                commitService,
+                ddlService,
+                binaryLog,
+                new AdmissionControl(commitService),
+                SlowQueryLog.DISABLED);
     }
 
     public SqlEngine(
@@ -50,13 +59,19 @@ public final class SqlEngine implements AutoCloseable {
             CommitService commitService,
             DdlService ddlService,
             BinaryLog binaryLog,
-            AdmissionControl admissionControl) {
-        services = new EngineServices(store, storeReader, commitService, ddlService, binaryLog, admissionControl);
+            AdmissionControl admissionControl,
+            SlowQueryLog slowQueries) {
+        services = new EngineServices(
+                store, storeReader, commitService, ddlService, binaryLog, admissionControl, slowQueries);
         this.ddlService = ddlService;
     }
 
     public AdmissionControl getAdmissionControl() {
         return services.admissionControl;
+    }
+
+    public List<DigestSummary> listDigests() {
+        return services.listDigests();
     }
 
     /** See {@link DdlService#hasMigration}. */

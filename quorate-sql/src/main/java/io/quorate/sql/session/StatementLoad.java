@@ -2,7 +2,6 @@ package io.quorate.sql.session;
 
 import io.quorate.language.runtime.Role;
 import io.quorate.language.syntax.Statement;
-import io.quorate.sql.api.ResultSink;
 import io.quorate.sql.overload.AdmissionControl;
 import io.quorate.sql.overload.BulkQueue;
 import io.quorate.sql.overload.LoadShedder;
@@ -83,9 +82,9 @@ final class StatementLoad {
     }
 
     /** Precedes the reply. An acknowledged write keeps its permit until it is applied. */
-    void finishStatement(boolean wasLong, ResultSink sink) {
+    void finishStatement(boolean wasLong, long durationNanos) {
         if (shedder != null && !wasLong) {
-            shedder.recordDelay(sink.measureDelayNanos());
+            shedder.recordDelay(durationNanos);
         }
         if (bulkPermit != null) {
             var _ = session.services.commitService.getVisibilityBarrier().whenComplete((_, _) -> bulkPermit.release());

@@ -8,6 +8,7 @@ import io.quorate.base.SqlException;
 import io.quorate.base.WritePhase;
 import io.quorate.commit.CommitService;
 import io.quorate.commit.CommitTag;
+import io.quorate.language.parse.StatementDigest;
 import io.quorate.language.runtime.ExecutionControl;
 import io.quorate.language.runtime.StatementMemory;
 import io.quorate.language.runtime.Suspension;
@@ -362,7 +363,11 @@ final class StatementRunner {
             session.transactions.setStatementReads(null);
         }
         memory.releaseAll();
-        load.finishStatement(control.hasUsedSlot(), sink);
+        long durationNanos = sink.measureDelayNanos();
+        load.finishStatement(control.hasUsedSlot(), durationNanos);
+        if (preparation == null) {
+            recordStatistics(durationNanos, error == null ? outcome.update() : null, error);
+        }
         session.finishStatement();
         if (error != null) {
             sink.failStatement(error);
@@ -370,6 +375,23 @@ final class StatementRunner {
             sink.completeUpdate(outcome.update());
         } else {
             sink.endResultSet();
+        }
+    }
+
+    private void recordStatistics(long durationNanos, @Nullable UpdateResult update, @Nullable SqlException error) {
+        EngineServices services = session.services;
+        StatementDigest digest = execution == null
+                ? DigestStatistics.OTHER
+                : execution.invocation.statement().getDigest();
+        services.digests.recordStatement(digest, durationNanos, results.getRowCount(), update, error != null);
+        if (services.slowQueries.isSlow(durationNanos)) {
+            services.slowQueries.addEntry(new SlowQueryLog.Entry(
+                    digest,
+                    durationNanos,
+                    update == null ? results.getRowCount() : update.affectedRows(),
+                    error == null ? 0 : error.getCode().getNumber(),
+                    session.options,
+                    session.getDatabase()));
         }
     }
 
