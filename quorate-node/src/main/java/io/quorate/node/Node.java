@@ -37,6 +37,7 @@ import io.quorate.node.disk.DiskMeter;
 import io.quorate.node.disk.DiskScheduling;
 import io.quorate.node.disk.TableDiskProbe;
 import io.quorate.node.disk.WriteSizeEstimator;
+import io.quorate.node.eligibility.ConditionFlag;
 import io.quorate.node.eligibility.ConditionTracker;
 import io.quorate.node.event.EventReplicator;
 import io.quorate.node.health.HealthMonitor;
@@ -309,9 +310,13 @@ public final class Node implements AutoCloseable {
         resources.register(disk).start();
         resources.register(health).start(network.getEventLoop(), options.memoryProfile(), engine);
         resources
-                .register(new DiskScheduling(ioScheduler, store, migrations::hasUnfinishedMigration))
+                .register(new DiskScheduling(
+                        ioScheduler,
+                        store,
+                        migrations::hasUnfinishedMigration,
+                        () -> !conditions.getCondition().hasFlag(ConditionFlag.NOT_CAUGHT_UP)))
                 .start(options.memoryProfile(), registry);
-        resources.register(checks).startTasks(migrations::isBuildRunning);
+        resources.register(checks).startTasks(migrations::isBuildRunning, migrations::hasUnfinishedMigration);
         resources.register(PeriodicTask.start(
                 "move keyspaces", KEYSPACE_MOVE_INTERVAL, new KeyspaceMover(store, applyLoop)::runRound));
         migrations.start();

@@ -19,10 +19,10 @@ public final class WriteRateControl implements AutoCloseable {
      * Ends an interval of {@code lengthNanos}, and returns the new rate in bytes per second.
      *
      * @param meanSyncNanos of the log's fsyncs in the interval, or 0 if there was none
-     * @param isSpaceLow removes both limits, because compactions and large deletions return space
+     * @param isUrgent removes both limits, because space is low or no client waits for the disk
      */
     public synchronized long finishInterval(
-            long lengthNanos, long meanSyncNanos, boolean hasMigration, boolean isSpaceLow) {
+            long lengthNanos, long meanSyncNanos, boolean hasMigration, boolean isUrgent) {
         Database database = store.getGeneration().database();
         if (!database.tryRetain()) {
             return CompactionPacer.UNLIMITED_BYTES_PER_SECOND;
@@ -31,7 +31,7 @@ public final class WriteRateControl implements AutoCloseable {
             RocksOptions options = database.getOptions();
             CompactionPacer.Interval interval = new CompactionPacer.Interval(
                     lengthNanos, database.getWriter().takeWrittenBytes(), options.takeFileBytes(), meanSyncNanos);
-            boolean isUnlimited = isSpaceLow || isClosed;
+            boolean isUnlimited = isUrgent || isClosed;
             long rate = isUnlimited
                     ? CompactionPacer.UNLIMITED_BYTES_PER_SECOND
                     : pacer.computeRate(interval, hasMigration);

@@ -13,7 +13,9 @@ import io.quorate.workload.group.GroupAdmin;
 import io.quorate.workload.group.TargetGroup;
 import io.quorate.workload.load.NodeObservation;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -33,19 +35,31 @@ public final class LongCopy implements FaultPlan {
     private static final int UNIT_COUNT = 60;
     private static final int RESTART_INTERVAL = 2;
     private static final int ABSENCE_LENGTH = 10;
-    private static final int FIRST_ABSENCE_START = 5;
-    private static final int SECOND_ABSENCE_START = 19;
-    private static final int ERASURE_TIME = 35;
     private static final int PAUSE_START = 43;
     private static final int PAUSE_LENGTH = 10;
     private static final int MIN_PRIMARY_RESTART_COUNT = 3;
     /** Every so many restarts, the primary is chosen instead of a random node. */
     private static final int PRIMARY_RESTART_PERIOD = 6;
 
-    private static final long SMALL_RETENTION_BYTES = 64L << 20;
+    /** A fifth of a write's log. The second absence exceeds that budget at any scale, and a feed's reconnection does not. */
+    private static final long RETAINED_BYTES_PER_MISSED_WRITE = 64;
+
     private static final double MAX_RATE_FACTOR = 2;
     private static final Duration COMMAND_TIMEOUT = Duration.ofMinutes(2);
     private static final Duration OBSERVATION_INTERVAL = Duration.ofMillis(500);
+
+    /** Each begins at the first odd time from its own at which every node is healthy, so they follow one after the other. */
+    private enum Outage {
+        ABSENCE(5),
+        ABSENCE_BEYOND_RETENTION(19),
+        ERASURE(35);
+
+        private final int earliestTime;
+
+        Outage(int earliestTime) {
+            this.earliestTime = earliestTime;
+        }
+    }
 
     private final BenchSettings settings;
     private final Duration unit;
@@ -54,7 +68,9 @@ public final class LongCopy implements FaultPlan {
     private final Findings failedSteps = new Findings();
     private final Findings unexpectedExits = new Findings();
     private final AtomicInteger primaryRestartCount = new AtomicInteger();
+    private final Deque<Outage> pendingOutages = new ArrayDeque<>(List.of(Outage.values()));
     private @Nullable NodeObservation absentNode;
+    private int absenceEndTime;
     private volatile long retentionLimitBytes;
     private volatile boolean isScheduleComplete;
 
@@ -148,24 +164,11 @@ public final class LongCopy implements FaultPlan {
 
     private void runStep(FaultPlan.Target target, int time) {
         switch (time) {
-            case FIRST_ABSENCE_START, SECOND_ABSENCE_START -> {
-                NodeObservation replica = chooseReplica(target);
-                retentionLimitBytes = time == SECOND_ABSENCE_START ? SMALL_RETENTION_BYTES : 0;
-                absentNode = replica;
-                target.faults().killNode(replica, "replica for an absence");
-            }
-            case FIRST_ABSENCE_START + ABSENCE_LENGTH, SECOND_ABSENCE_START + ABSENCE_LENGTH -> endAbsence(target);
-            case ERASURE_TIME -> {
-                NodeObservation replica = chooseReplica(target);
-                target.faults()
-                        .beginFault("erase the disk of", replica, target.group().getNodeControl()::eraseDisk);
-                restartNode(target, replica, true);
-            }
             case PAUSE_START -> controlMigration(target, MigrationApi.Action.PAUSE);
             case PAUSE_START + PAUSE_LENGTH -> controlMigration(target, MigrationApi.Action.RESUME);
             case UNIT_COUNT -> {
                 controlMigration(target, MigrationApi.Action.COMPLETE);
-                isScheduleComplete = true;
+                isScheduleComplete = pendingOutages.isEmpty() && absentNode == null;
             }
             default -> {
                 if (time % RESTART_INTERVAL == 0) {
@@ -175,16 +178,48 @@ public final class LongCopy implements FaultPlan {
                 }
             }
         }
+        if (absentNode != null && time >= absenceEndTime) {
+            endAbsence(target, absentNode);
+        } else if (time % RESTART_INTERVAL != 0 && time < UNIT_COUNT) {
+            beginDueOutage(target, time);
+        }
     }
 
-    private void endAbsence(FaultPlan.Target target) {
-        NodeObservation node = absentNode;
+    private void beginDueOutage(FaultPlan.Target target, int time) {
+        Outage outage = pendingOutages.peek();
+        if (outage == null || time < outage.earliestTime || absentNode != null) {
+            return;
+        }
+        if (!Timing.pollUntil(
+                unit.dividedBy(2), () -> target.monitor().getNodes().stream().allMatch(NodeObservation::isHealthy))) {
+            settings.log().accept("step %d: postponed %s until every node has caught up".formatted(time, outage));
+            return;
+        }
+        NodeObservation replica = chooseReplica(target);
+        pendingOutages.remove();
+        if (outage == Outage.ERASURE) {
+            target.faults()
+                    .beginFault("erase the disk of", replica, target.group().getNodeControl()::eraseDisk);
+            restartNode(target, replica, true);
+        } else {
+            retentionLimitBytes = outage == Outage.ABSENCE ? 0 : computeSmallRetentionBytes();
+            absentNode = replica;
+            absenceEndTime = time + ABSENCE_LENGTH;
+            target.faults().killNode(replica, "replica for an absence");
+        }
+    }
+
+    private long computeSmallRetentionBytes() {
+        long missedWriteCount = settings.load().writesPerSecond()
+                * unit.multipliedBy(ABSENCE_LENGTH).toSeconds();
+        return Math.max(1, RETAINED_BYTES_PER_MISSED_WRITE * missedWriteCount);
+    }
+
+    private void endAbsence(FaultPlan.Target target, NodeObservation node) {
         boolean needsSnapshot = retentionLimitBytes > 0;
         absentNode = null;
         retentionLimitBytes = 0;
-        if (node != null) {
-            restartNode(target, node, needsSnapshot);
-        }
+        restartNode(target, node, needsSnapshot);
     }
 
     private static void controlMigration(FaultPlan.Target target, MigrationApi.Action action) {

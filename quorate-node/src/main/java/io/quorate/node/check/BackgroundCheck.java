@@ -4,6 +4,8 @@ import io.quorate.base.Deadline;
 import io.quorate.cluster.admin.check.CheckApi;
 import io.quorate.commit.CommitService;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -11,13 +13,15 @@ import java.util.function.BooleanSupplier;
 
 /**
  * On the primary: repeats passes in a small share of one thread's time on each node. It makes no pauses while a repair
- * waits for a pass, or while {@link CheckPacing} has a request for one and the group is idle. One thread polls it.
+ * waits for a pass, or while {@link CheckPacing} has a request for one and the group is idle. With traffic, such a pass
+ * has shorter pauses while the {@link EarlyPassGate} is open. One thread polls it.
  */
 final class BackgroundCheck {
     /** Lets a new primary work off the writes of the failover. */
     private static final Duration START_DELAY = Duration.ofSeconds(10);
 
     private static final Duration SAVE_INTERVAL = Duration.ofSeconds(30);
+    private static final long FIRST_EPOCH = 1;
     private static final int UNPACED_STEPS_PER_POLL = 8;
 
     private final CheckContext context;
@@ -25,6 +29,7 @@ final class BackgroundCheck {
     private final RepairArbiter arbiter;
     private final CheckPacing pacing;
     private final BuildPause buildPause;
+    private final EarlyPassGate earlyPassGate;
     private FirstRangeScan firstRanges = new FirstRangeScan(System::nanoTime);
     private long epoch = CommitService.NO_EPOCH;
     private PassProgress progress = PassProgress.INITIAL;
@@ -37,12 +42,14 @@ final class BackgroundCheck {
             CheckRunner runner,
             RepairArbiter arbiter,
             CheckPacing pacing,
-            BooleanSupplier isBuildRunning) {
+            BooleanSupplier isBuildRunning,
+            BooleanSupplier hasUnfinishedMigration) {
         this.pacing = pacing;
         this.context = context;
         this.runner = runner;
         this.arbiter = arbiter;
         buildPause = new BuildPause(isBuildRunning, System::nanoTime);
+        earlyPassGate = new EarlyPassGate(hasUnfinishedMigration, System::nanoTime);
     }
 
     void runDueSteps() {
@@ -55,10 +62,11 @@ final class BackgroundCheck {
         if (writableEpoch != epoch) {
             epoch = writableEpoch;
             progress = CheckState.readState(context.store()).progress();
-            pacing.requestPass(context.store().getAppliedIndex());
+            requestPass();
             firstRanges = new FirstRangeScan(System::nanoTime);
             nextStep = Deadline.after(START_DELAY);
         }
+        boolean isGateOpen = earlyPassGate.isOpen();
         runner.endDisputeOfSoleVoter();
         Map<String, Long> requiredIndexes = listRequiredIndexes();
         if (!requiredIndexes.isEmpty() && runUnpacedSteps(requiredIndexes)) {
@@ -68,8 +76,19 @@ final class BackgroundCheck {
         runner.advanceReference();
         if (requiredIndexes.isEmpty() && !isPaused) {
             for (int stepCount = 0; stepCount < UNPACED_STEPS_PER_POLL && nextStep.isExpired(); stepCount++) {
-                runPacedStep();
+                runPacedStep(isGateOpen && pacing.isEarlyPassRequested() && !runner.wasGroupIdle());
             }
+        }
+    }
+
+    /** The first primary of a group has no older tables, and its clients' first writes need no early pass. */
+    private void requestPass() {
+        long logIndex = context.store().getAppliedIndex();
+        earlyPassGate.restartDelay();
+        if (epoch == FIRST_EPOCH) {
+            pacing.requestPass(logIndex);
+        } else {
+            pacing.requestEarlyPass(logIndex);
         }
     }
 
@@ -93,7 +112,9 @@ final class BackgroundCheck {
             startPass();
         }
         for (int stepCount = 0; stepCount < UNPACED_STEPS_PER_POLL; stepCount++) {
-            if (runStep(requiredIndexes.keySet()).ranges().isEmpty()) {
+            if (runStep(requiredIndexes.keySet(), new StepPacing(false))
+                    .ranges()
+                    .isEmpty()) {
                 return false;
             }
             if (progress.pass().isFinished()) {
@@ -103,7 +124,7 @@ final class BackgroundCheck {
         return true;
     }
 
-    private void runPacedStep() {
+    private void runPacedStep(boolean isEarly) {
         nextStep = Deadline.after(START_DELAY);
         if (progress.pass().isFinished()) {
             startPass();
@@ -112,16 +133,18 @@ final class BackgroundCheck {
             return;
         }
         PassProgress before = progress;
+        StepPacing budgets = new StepPacing(isEarly);
         long startNanos = System.nanoTime();
         if (!firstRanges.tryRunStep(
                 progress.pass(),
                 runner::planPass,
                 positions ->
                         runner.runStep(new CheckApi.StepRequest(positions, false), Set.of(), RewritePolicy.SKIP))) {
-            runStep(Set.of());
+            runStep(Set.of(), budgets);
         }
-        nextStep = Deadline.after(pacing.computePause(
-                before, progress, Duration.ofNanos(System.nanoTime() - startNanos), runner.wasGroupIdle()));
+        Duration pause = pacing.computePause(
+                before, progress, Duration.ofNanos(System.nanoTime() - startNanos), runner.wasGroupIdle(), isEarly);
+        nextStep = Deadline.after(Collections.max(List.of(pause, budgets.getRemainingWait())));
     }
 
     private void startPass() {
@@ -129,11 +152,12 @@ final class BackgroundCheck {
         progress = progress.startPass(runner.planPass(), logIndex, context.listMembers(_ -> true));
     }
 
-    private CheckApi.StepResult runStep(Set<String> requiredNodes) {
+    private CheckApi.StepResult runStep(Set<String> requiredNodes, StepPacing budgets) {
         CheckApi.StepResult result = runner.runStep(
                 new CheckApi.StepRequest(progress.pass().listNextPositions(), false),
                 requiredNodes,
-                requiredNodes.isEmpty() ? RewritePolicy.SKIP : RewritePolicy.RESTART_AND_DELAY);
+                requiredNodes.isEmpty() ? RewritePolicy.SKIP : RewritePolicy.RESTART_AND_DELAY,
+                budgets);
         // The rows of a rewritten table are in keyspaces that this pass does not read.
         PassProgress next = (result.keyspaceSkipped() ? progress.discardCoverage() : progress)
                 .excludeUnquarantined(result, arbiter::fetchDamage)

@@ -73,7 +73,7 @@ final class CheckRunner {
         return runStep(request, requiredNodes, policy, new StepPacing(false));
     }
 
-    private CheckApi.StepResult runStep(
+    CheckApi.StepResult runStep(
             CheckApi.StepRequest request, Set<String> requiredNodes, RewritePolicy policy, StepPacing pacing) {
         lock.lock();
         try {

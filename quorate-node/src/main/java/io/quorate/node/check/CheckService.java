@@ -50,11 +50,11 @@ public final class CheckService implements SnapshotInstaller.Guard, AutoCloseabl
                 context,
                 runner,
                 snapshotMarker,
-                () -> pacing.requestPass(context.store().getAppliedIndex()));
+                () -> pacing.requestEarlyPass(context.store().getAppliedIndex()));
     }
 
     /** The background check pauses for a limited time while {@code isBuildRunning}. */
-    public void startTasks(BooleanSupplier isBuildRunning) {
+    public void startTasks(BooleanSupplier isBuildRunning, BooleanSupplier hasUnfinishedMigration) {
         tasks.add(PeriodicTask.start("repair the tables", POLL_INTERVAL, damageMonitor::pollDamage));
         tasks.add(PeriodicTask.start("compare a snapshot", POLL_INTERVAL, snapshotGuard::pollComparison));
         tasks.add(PeriodicTask.start("verify the tables", VERIFICATION_INTERVAL, damageMonitor::pollReadErrors));
@@ -63,7 +63,13 @@ public final class CheckService implements SnapshotInstaller.Guard, AutoCloseabl
         tasks.add(PeriodicTask.start(
                 "check consistency",
                 POLL_INTERVAL,
-                new BackgroundCheck(context, runner, damageMonitor.getArbiter(), pacing, isBuildRunning)::runDueSteps));
+                new BackgroundCheck(
+                                context,
+                                runner,
+                                damageMonitor.getArbiter(),
+                                pacing,
+                                isBuildRunning,
+                                hasUnfinishedMigration)::runDueSteps));
     }
 
     public void registerRoutes(HttpRoutes routes, PrometheusRegistry registry) {

@@ -41,7 +41,7 @@ final class StepPacing {
         Threads.sleepUninterruptibly(getRemainingWait());
     }
 
-    private Duration getRemainingWait() {
+    Duration getRemainingWait() {
         return Duration.ofNanos(Math.max(0, resumptionNanos - System.nanoTime()));
     }
 }

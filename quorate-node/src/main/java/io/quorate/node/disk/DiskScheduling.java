@@ -25,13 +25,16 @@ public final class DiskScheduling implements AutoCloseable {
     private final IoScheduler scheduler;
     private final WriteRateControl writeRateControl;
     private final BooleanSupplier hasMigration;
+    private final CatchUpDetector catchUp;
     private @Nullable PeriodicTask task;
     private long readCount = BlockReadStatistics.getReadCount();
     private long readNanos = BlockReadStatistics.getLatencyNanos();
     private long intervalStartNanos = System.nanoTime();
     private volatile long compactionBytesPerSecond = CompactionPacer.UNLIMITED_BYTES_PER_SECOND;
 
-    public DiskScheduling(IoScheduler scheduler, Store store, BooleanSupplier hasMigration) {
+    public DiskScheduling(
+            IoScheduler scheduler, Store store, BooleanSupplier hasMigration, BooleanSupplier isCaughtUp) {
+        catchUp = new CatchUpDetector(isCaughtUp, System.nanoTime());
         this.scheduler = scheduler;
         this.hasMigration = hasMigration;
         writeRateControl = new WriteRateControl(store);
@@ -71,6 +74,10 @@ public final class DiskScheduling implements AutoCloseable {
             scheduler.recordReadLatency((readNanos - previousNanos) / (readCount - previousCount));
         }
         scheduler.adjustRate();
+        boolean isCatchUpLong = catchUp.isCatchUpLong(System.nanoTime());
+        if (isCatchUpLong) {
+            scheduler.raiseRate();
+        }
 
         long previousStartNanos = intervalStartNanos;
         intervalStartNanos = System.nanoTime();
@@ -78,7 +85,7 @@ public final class DiskScheduling implements AutoCloseable {
                 intervalStartNanos - previousStartNanos,
                 scheduler.getMeanSyncNanos(),
                 hasMigration.getAsBoolean(),
-                FileDeleter.PROCESS.isSpaceLow());
+                isCatchUpLong || FileDeleter.PROCESS.isSpaceLow());
     }
 
     @Override

@@ -36,10 +36,32 @@ class CheckPacingTest {
         assertThat(computePause(60, false, true)).isZero();
     }
 
+    @Test
+    void shortensThePausesUnderTrafficUntilAnEarlyPassHasEnded() {
+        pacing.requestPass(30);
+        assertThat(pacing.isEarlyPassRequested()).isFalse();
+        pacing.requestEarlyPass(50);
+
+        assertThat(computePause(40, false, false, false)).isEqualTo(PACED_PAUSE);
+        assertThat(computePause(40, false, false, true)).isEqualTo(Duration.ofMillis(400));
+        assertThat(computePause(40, true, false, true)).isEqualTo(Duration.ofMillis(400));
+        assertThat(pacing.isEarlyPassRequested()).isTrue();
+        assertThat(computePause(60, true, false, true)).isEqualTo(Duration.ofMinutes(1));
+        assertThat(pacing.isEarlyPassRequested()).isFalse();
+    }
+
     private Duration computePause(long startIndex, boolean isFinished, boolean isIdle) {
+        return computePause(startIndex, isFinished, isIdle, false);
+    }
+
+    private Duration computePause(long startIndex, boolean isFinished, boolean isIdle, boolean isEarly) {
         PassProgress before = createProgress(startIndex, List.of(ScanPosition.ofStart(7, 3, startIndex)));
         return pacing.computePause(
-                before, isFinished ? createProgress(startIndex, List.of()) : before, Duration.ofMillis(100), isIdle);
+                before,
+                isFinished ? createProgress(startIndex, List.of()) : before,
+                Duration.ofMillis(100),
+                isIdle,
+                isEarly);
     }
 
     private static PassProgress createProgress(long startIndex, List<ScanPosition> positions) {
