@@ -38,7 +38,9 @@ import java.util.stream.Stream;
  * <p>Arguments: directory, row count, writes a second, worker count, builds. With 0 builds it only loads the table, and
  * a copy of that directory saves a later run the load. System properties: {@code store.mib} is the store's memory,
  * {@code max.rows.per.second} the row limit, and {@code restart} crashes and reopens the store at 90% of each build,
- * after which the times of single threads omit those that have ended.
+ * after which the times of single threads omit those that have ended. For the cost of compactions, {@code tree.divisor}
+ * scales the memtables, files and levels down, and {@code warm.up.seconds} and {@code ready.seconds} are the durations
+ * of the writes before and after the build.
  */
 final class BuildBenchmark implements ApplyExecutor, AutoCloseable {
     private static final int LOAD_BATCH_SIZE = 500;
@@ -50,8 +52,10 @@ final class BuildBenchmark implements ApplyExecutor, AutoCloseable {
     private final int workerCount;
     private final ApplyBenchmark writes;
     private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
+    private final CompactionCounters compactions = new CompactionCounters();
     private Store store;
     private long applyNanos;
+    private long unreportedWriteCount;
 
     private BuildBenchmark(Path directory, int rowCount, int workerCount) {
         this.directory = directory;
@@ -67,6 +71,7 @@ final class BuildBenchmark implements ApplyExecutor, AutoCloseable {
             applyWrites(Math.min(LOAD_BATCH_SIZE, rowCount - count), writes::createInsert);
         }
         store.flush();
+        new IndexLevelSizer(store).resizeLevels();
         waitForCompactions();
     }
 
@@ -101,8 +106,10 @@ final class BuildBenchmark implements ApplyExecutor, AutoCloseable {
     private record Interval(long longestPauseNanos, long applyNanosPerWrite) {}
 
     private void measureBuild(int number, int writesPerSecond) throws IOException, InterruptedException {
-        applyWritesFor(Duration.ofSeconds(3), writesPerSecond);
+        new IndexLevelSizer(store).resizeLevels();
+        applyWritesFor(Duration.ofSeconds(Long.getLong("warm.up.seconds", 3)), writesPerSecond);
         Interval beforeBuild = applyWritesFor(Duration.ofSeconds(1), writesPerSecond);
+        printCompactionCosts("warm-up");
         Map<String, Long> startCounters = readCounters();
         long startNanos = System.nanoTime();
         ShadowPlan plan = planRewrite(number);
@@ -132,8 +139,18 @@ final class BuildBenchmark implements ApplyExecutor, AutoCloseable {
                     NANOSECONDS.toMillis(Math.max(longestPauseNanos, build.longestPauseNanos())),
                     readProcessValue("status", "VmHWM") >> 10,
                     builder.getProgress().failure());
+            printCompactionCosts("build");
+            applyWritesFor(Duration.ofSeconds(Long.getLong("ready.seconds", 0)), writesPerSecond);
+            printCompactionCosts("ready");
             builder.discard(store.getApplier().getBatch());
             store.getApplier().writeBatch();
+        }
+    }
+
+    private void printCompactionCosts(String phase) {
+        if (unreportedWriteCount > 0) {
+            compactions.printCosts(phase, store, unreportedWriteCount);
+            unreportedWriteCount = 0;
         }
     }
 
@@ -149,7 +166,7 @@ final class BuildBenchmark implements ApplyExecutor, AutoCloseable {
     }
 
     private Store openStore() {
-        return Store.open(directory.resolve("store"), ApplyBenchmark.createStoreOptions());
+        return Store.open(directory.resolve("store"), ApplyBenchmark.createStoreOptions().divideTreeSizes(Integer.getInteger("tree.divisor", 1)));
     }
 
     private ShadowBuilder openBuilder(ShadowPlan plan) {
@@ -184,6 +201,7 @@ final class BuildBenchmark implements ApplyExecutor, AutoCloseable {
             writeCount += dueCount;
             longestPauseNanos = Math.max(longestPauseNanos, System.nanoTime() - stepNanos);
         }
+        unreportedWriteCount += writeCount;
         return new Interval(longestPauseNanos, applyNanos / Math.max(1, writeCount));
     }
 
