@@ -7,7 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  * Computes the rate at which flushes and compactions may write (journal/build-pacing.md). The nodes of a group apply the
  * same writes, so their bursts coincide, and no majority avoids them. Not thread-safe.
  *
- * <p>During a migration, and while the bursts delay the log's fsyncs, the rate is a floor that follows the applied bytes.
+ * <p>During and just after a migration, and while the bursts delay the log's fsyncs, the rate is a floor that follows the applied bytes.
  * The floor grows for as long as it is used up, so it spreads the work and cannot accumulate a backlog.
  */
 public final class CompactionPacer {
@@ -22,6 +22,9 @@ public final class CompactionPacer {
     private static final long FLOOR_DOUBLING_NANOS = SECONDS.toNanos(30);
     /** In a steady state, the floor is used up for two thirds of the time. */
     private static final int FLOOR_DECAY_RATIO = 2;
+
+    /** The compactions that a migration has deferred become due together, while the new layout's caches are cold. */
+    private static final long MIGRATION_HOLD_NANOS = SECONDS.toNanos(30);
 
     private static final double SATURATED_SHARE = 0.7;
     private static final long RATE_DOUBLING_NANOS = SECONDS.toNanos(3);
@@ -45,6 +48,7 @@ public final class CompactionPacer {
     private double appliedBytesPerSecond;
     private double lowestSyncNanos = Double.POSITIVE_INFINITY;
     private long saturatedNanos;
+    private long remainingHoldNanos;
     private boolean isAtFloor;
 
     /** Returns the bytes per second for the next interval. */
@@ -60,13 +64,14 @@ public final class CompactionPacer {
             saturatedNanos += lengthNanos;
         }
         boolean isSyncSlow = recordSyncLatency(interval.meanSyncNanos(), lengthNanos);
+        remainingHoldNanos = hasMigration ? MIGRATION_HOLD_NANOS : Math.max(0, remainingHoldNanos - lengthNanos);
 
         double nextRate;
         if (appliedBytesPerSecond >= BULK_APPLIED_BYTES_PER_SECOND) {
             nextRate = UNLIMITED_BYTES_PER_SECOND;
         } else if (interval.meanSyncNanos() == 0) {
             nextRate = bytesPerSecond * computeGrowth(lengthNanos, IDLE_RATE_DOUBLING_NANOS);
-        } else if (hasMigration) {
+        } else if (remainingHoldNanos > 0) {
             nextRate = 0;
         } else if (isSyncSlow && writtenBytesPerSecond > 0) {
             nextRate = DECREASE_FACTOR * Math.min(bytesPerSecond, writtenBytesPerSecond);

@@ -107,7 +107,7 @@ final class ThreadClassifier {
             case KEY_SCANNER_NAME, "warm-up" -> SchedulingClass.BATCH;
             case COMPACTION_NAME ->
                 applyFloor(compactionFloor, canLowerPriority ? SchedulingClass.IDLE : SchedulingClass.BULK);
-            case "rocksdb:high" -> canLowerPriority ? SchedulingClass.BATCH : SchedulingClass.BULK;
+            case "rocksdb:high", "store-merge" -> canLowerPriority ? SchedulingClass.BATCH : SchedulingClass.BULK;
             case "C2 CompilerThre" -> canLowerPriority ? lowCompilerClass : SchedulingClass.BULK;
             case "apply", "apply-writer", "store-maintenan", "log-reader", "C1 CompilerThre", HANDSHAKE_NAME ->
                 SchedulingClass.BULK;

@@ -22,7 +22,7 @@ class CompactionPacerTest {
     private int slowIntervalCount;
 
     @Test
-    void spreadsABurstOnlyDuringAMigration() {
+    void spreadsABurstOnlyDuringAndJustAfterAMigration() {
         backlog = 400;
         simulateSeconds(1, false);
         assertThat(backlog).isZero();
@@ -32,7 +32,12 @@ class CompactionPacerTest {
         simulateSeconds(5, true);
         assertThat(backlog).isBetween(200.0, 250.0);
 
-        simulateSeconds(30, false);
+        backlog = 3000;
+        simulateSeconds(25, false);
+        assertThat(rate).isLessThan(80);
+
+        simulateSeconds(35, false);
+        assertThat(backlog).isZero();
         assertThat(rate).isEqualTo(UNLIMITED_RATE);
     }
 

@@ -166,7 +166,9 @@ final class BuildBenchmark implements ApplyExecutor, AutoCloseable {
     }
 
     private Store openStore() {
-        return Store.open(directory.resolve("store"), ApplyBenchmark.createStoreOptions().divideTreeSizes(Integer.getInteger("tree.divisor", 1)));
+        return Store.open(
+                directory.resolve("store"),
+                ApplyBenchmark.createStoreOptions().divideTreeSizes(Integer.getInteger("tree.divisor", 1)));
     }
 
     private ShadowBuilder openBuilder(ShadowPlan plan) {

@@ -7,11 +7,11 @@ import java.util.regex.Pattern;
  *
  * @param pendingBytes RocksDB's estimate of the bytes that they must rewrite, over all column families
  * @param level0FileCount of the column family that has the most; a compaction is due from 4
- * @param level0CompactionBytes the largest size of a level 0 and the level below it, which are compacted in one step
+ * @param level0CompactionBytes the largest size of a level 0 and its base level, which are compacted in one step
  */
 public record CompactionBacklog(long pendingBytes, int level0FileCount, long level0CompactionBytes) {
-    /** A line of the property {@code rocksdb.levelstats}: the level, its file count unless that is 0, and its MiB. */
-    private static final Pattern NONEMPTY_LEVEL = Pattern.compile("(?m)^ *\\d+ +[1-9]\\d* +(\\d+)$");
+    /** A line of the property {@code rocksdb.levelstats}: the level, its file count and its MiB. */
+    private static final Pattern LEVEL = Pattern.compile("(?m)^ *(\\d+) +\\d+ +(\\d+)$");
 
     static CompactionBacklog measureBacklog(Database database) {
         long pendingBytes = 0;
@@ -24,7 +24,7 @@ public record CompactionBacklog(long pendingBytes, int level0FileCount, long lev
                     int fileCount = keyspace.countLevel0Files();
                     if (fileCount > 0) {
                         level0FileCount = Math.max(level0FileCount, fileCount);
-                        level0CompactionBytes = Math.max(level0CompactionBytes, measureFirstTwoLevels(keyspace));
+                        level0CompactionBytes = Math.max(level0CompactionBytes, measureLevel0Input(keyspace));
                     }
                 } finally {
                     keyspace.release();
@@ -34,13 +34,13 @@ public record CompactionBacklog(long pendingBytes, int level0FileCount, long lev
         return new CompactionBacklog(pendingBytes, level0FileCount, level0CompactionBytes);
     }
 
-    /** Returns only the {@link #level0FileCount}, which is cheap to read. */
+    /** Returns the largest {@link Keyspace#countUnmergedLevel0Files}, which is cheap to read. */
     static int countLevel0Files(Database database) {
         int maxFileCount = 0;
         for (Keyspace keyspace : database.getKeyspaces().listColumnFamilies()) {
             if (keyspace.tryRetain()) {
                 try {
-                    maxFileCount = Math.max(maxFileCount, keyspace.countLevel0Files());
+                    maxFileCount = Math.max(maxFileCount, keyspace.countUnmergedLevel0Files());
                 } finally {
                     keyspace.release();
                 }
@@ -50,12 +50,12 @@ public record CompactionBacklog(long pendingBytes, int level0FileCount, long lev
     }
 
     /** Unlike the column family's metadata, the property creates no Java object for each file. */
-    private static long measureFirstTwoLevels(Keyspace keyspace) {
-        return NONEMPTY_LEVEL
-                .matcher(keyspace.readTextProperty("rocksdb.levelstats"))
+    private static long measureLevel0Input(Keyspace keyspace) {
+        long baseLevel = keyspace.readProperty("rocksdb.base-level");
+        return LEVEL.matcher(keyspace.readTextProperty("rocksdb.levelstats"))
                 .results()
-                .limit(2)
-                .mapToLong(level -> Long.parseLong(level.group(1)) << 20)
+                .filter(level -> Integer.parseInt(level.group(1)) <= baseLevel)
+                .mapToLong(level -> Long.parseLong(level.group(2)) << 20)
                 .sum();
     }
 }

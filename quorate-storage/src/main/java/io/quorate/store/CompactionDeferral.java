@@ -3,38 +3,52 @@ package io.quorate.store;
 import io.quorate.base.PeriodicTask;
 import io.quorate.platform.FileDeleter;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.MutableColumnFamilyOptions;
-import org.rocksdb.RocksDBException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * Lets level 0 of some keyspaces reach twice its usual file count before they are compacted. A keyspace that is dropped
- * first is never compacted, and the others rewrite their base level half as often (journal/build-pacing.md). The caller
- * holds references to the keyspaces. Thread-safe.
+ * Replaces the leveled compactions of a migration's keyspaces by the cheaper merges of a {@link Level0Merger}, within
+ * bounds (journal/migration-compactions.md). A keyspace that is dropped first is never compacted. The caller holds
+ * references to the keyspaces. Thread-safe.
  */
 public final class CompactionDeferral implements AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(CompactionDeferral.class);
-    static final int MAX_LEVEL_0_FILE_COUNT = 8;
     private static final Duration UPDATE_INTERVAL = Duration.ofMillis(500);
 
-    private final List<Keyspace> keyspaces;
-    private final Set<Keyspace> deferredKeyspaces = new HashSet<>();
-    private @Nullable PeriodicTask task;
-    private boolean hasUpdated;
-    private boolean isClosed;
+    /**
+     * All levels above the last may together hold this share of the source's last levels. Leveled compaction leaves 11%
+     * in each layout, and a node's files must stay within 2.3 times the table.
+     */
+    private static final double MAX_UPPER_LEVEL_SHARE = 0.28;
 
-    CompactionDeferral(List<Keyspace> candidates) {
-        keyspaces = candidates.stream().filter(keyspace -> !keyspace.isShared()).toList();
+    private final List<Keyspace> sourceKeyspaces;
+    private final List<Keyspace> keyspaces;
+    private final List<Level0Merger> mergers;
+    private @Nullable PeriodicTask task;
+
+    CompactionDeferral(
+            Store store, List<Keyspace> sourceKeyspaces, List<Keyspace> candidates, BooleanSupplier isThrottled) {
+        this.sourceKeyspaces = sourceKeyspaces;
+        keyspaces = candidates.stream()
+                .filter(keyspace -> !keyspace.isShared())
+                .distinct()
+                .toList();
+        BooleanSupplier allowsRun = () -> !isThrottled.getAsBoolean() && hasSpaceForRun();
+        mergers = keyspaces.stream()
+                .map(keyspace -> new Level0Merger(keyspace, store.getMaintenance(), allowsRun))
+                .toList();
     }
 
-    /** Defers nothing if {@code rows} is too small for its compactions to matter. */
-    public static CompactionDeferral start(Store store, Keyspace rows, List<Keyspace> keyspaces) {
-        CompactionDeferral deferral = new CompactionDeferral(keyspaces);
+    /**
+     * Defers nothing if the source is too small for its compactions to matter.
+     *
+     * @param sourceKeyspaces the source's rows, followed by any of its indexes. Their size bounds the space for runs.
+     * @param isThrottled whether the build lasts too long to gain from runs, so that only one group of files accumulates
+     */
+    public static CompactionDeferral start(
+            Store store, List<Keyspace> sourceKeyspaces, List<Keyspace> keyspaces, BooleanSupplier isThrottled) {
+        CompactionDeferral deferral = new CompactionDeferral(store, sourceKeyspaces, keyspaces, isThrottled);
+        Keyspace rows = sourceKeyspaces.getFirst();
         if (rows.getFileBytes() > store.getGeneration().database().getOptions().getBaseLevelBytes()) {
             deferral.startUpdates();
         }
@@ -47,42 +61,25 @@ public final class CompactionDeferral implements AutoCloseable {
         task = PeriodicTask.start("defer compactions", UPDATE_INTERVAL, update);
     }
 
-    /** Resumed compactions run until none is due in any level. Nothing is deferred while {@code isSpaceLow}. */
-    synchronized void updateKeyspaces(boolean isSpaceLow) {
-        if (isClosed) {
-            return;
-        }
-        for (Keyspace keyspace : keyspaces) {
-            setDeferred(
-                    keyspace,
-                    !isSpaceLow
-                            && keyspace.countLevel0Files() < MAX_LEVEL_0_FILE_COUNT
-                            && (!hasUpdated
-                                    || deferredKeyspaces.contains(keyspace)
-                                    || keyspace.readProperty("rocksdb.estimate-pending-compaction-bytes") == 0));
-        }
-        hasUpdated = true;
+    private boolean hasSpaceForRun() {
+        long upperLevelBytes = keyspaces.stream()
+                .mapToLong(keyspace -> keyspace.getFileBytes() - keyspace.getLastLevelBytes())
+                .sum();
+        long sourceBytes =
+                sourceKeyspaces.stream().mapToLong(Keyspace::getLastLevelBytes).sum();
+        return upperLevelBytes <= MAX_UPPER_LEVEL_SHARE * sourceBytes;
     }
 
-    private void setDeferred(Keyspace keyspace, boolean isDeferred) {
-        if (isDeferred ? deferredKeyspaces.add(keyspace) : deferredKeyspaces.remove(keyspace)) {
-            try {
-                keyspace.setOptions(MutableColumnFamilyOptions.builder()
-                        .setDisableAutoCompactions(isDeferred)
-                        .build());
-            } catch (RocksDBException e) {
-                // RocksDB applies the option before it writes its options file, which the store never reads.
-                LOG.warn("cannot record the options of {}: {}", keyspace, e.getMessage());
-            }
-        }
+    /** Nothing is deferred while {@code isSpaceLow}. */
+    void updateKeyspaces(boolean isSpaceLow) {
+        mergers.forEach(merger -> merger.updateKeyspace(isSpaceLow));
     }
 
     @Override
     public synchronized void close() {
-        isClosed = true;
         if (task != null) {
             task.close();
         }
-        keyspaces.forEach(keyspace -> setDeferred(keyspace, false));
+        mergers.forEach(Level0Merger::close);
     }
 }

@@ -44,6 +44,7 @@ public final class Keyspace extends ReferenceCounted {
     private volatile long cachedSinceSequence = NOT_CACHED;
 
     private volatile @Nullable InheritedRows inheritedRows;
+    private volatile int mergedRunCount;
 
     Keyspace(Database database, KeyspaceName name, ColumnFamilyHandle handle) {
         database.retain();
@@ -179,6 +180,17 @@ public final class Keyspace extends ReferenceCounted {
         return readProperty("rocksdb.live-sst-files-size");
     }
 
+    /** Unlike the column family's metadata, the statistics create no Java object for each file. */
+    long getLastLevelBytes() {
+        try {
+            String name = "compaction.L%d.SizeBytes".formatted(getRocksDb().numberLevels(handle) - 1);
+            return (long) Double.parseDouble(
+                    getRocksDb().getMapProperty(handle, "rocksdb.cfstats").getOrDefault(name, "0"));
+        } catch (RocksDBException e) {
+            throw new StoreException("cannot read the statistics of " + this, e);
+        }
+    }
+
     /** Call it between batches, or with {@link WriteTracker#NONE} at any time. */
     public void setWriteTracker(WriteTracker tracker) {
         writeTracker = tracker;
@@ -221,6 +233,15 @@ public final class Keyspace extends ReferenceCounted {
 
     int countLevel0Files() {
         return Integer.parseInt(readTextProperty("rocksdb.num-files-at-level0"));
+    }
+
+    /** Omits the sorted runs that a {@link Level0Merger} keeps there, which are no backlog. */
+    int countUnmergedLevel0Files() {
+        return countLevel0Files() - mergedRunCount;
+    }
+
+    void setMergedRunCount(int runCount) {
+        mergedRunCount = runCount;
     }
 
     String readTextProperty(String property) {

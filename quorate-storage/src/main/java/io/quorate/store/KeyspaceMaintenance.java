@@ -9,6 +9,8 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -17,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Creates and drops keyspaces on a background thread, so that apply does not wait for those file operations. */
+/** Creates, drops and merges keyspaces on background threads, so that apply does not wait for those file operations. */
 final class KeyspaceMaintenance implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(KeyspaceMaintenance.class);
     private static final int SPARE_KEYSPACE_COUNT = 8;
@@ -35,6 +37,16 @@ final class KeyspaceMaintenance implements AutoCloseable {
     private final ScheduledThreadPoolExecutor executor = new ScheduledThreadPoolExecutor(
             1,
             Thread.ofPlatform().name("store-maintenance").daemon().factory(),
+            new ThreadPoolExecutor.DiscardPolicy());
+
+    /** A merge takes seconds, which a drop must not wait for. The thread starts with the first one. */
+    private final ExecutorService mergeExecutor = new ThreadPoolExecutor(
+            1,
+            1,
+            0,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().name("store-merge").daemon().factory(),
             new ThreadPoolExecutor.DiscardPolicy());
 
     KeyspaceMaintenance() {
@@ -116,6 +128,11 @@ final class KeyspaceMaintenance implements AutoCloseable {
         var _ = executor.schedule(() -> runTask(resource, task), delay.toMillis(), TimeUnit.MILLISECONDS);
     }
 
+    /** Runs {@code merge} with a reference to {@code keyspace}, unless that has been released. */
+    void scheduleMerge(Keyspace keyspace, Runnable merge) {
+        mergeExecutor.execute(() -> runTask(keyspace, merge));
+    }
+
     private static void runTask(ReferenceCounted resource, Runnable task) {
         if (!resource.tryRetain()) {
             return;
@@ -131,6 +148,7 @@ final class KeyspaceMaintenance implements AutoCloseable {
 
     @Override
     public void close() {
+        mergeExecutor.close();
         executor.close();
     }
 }

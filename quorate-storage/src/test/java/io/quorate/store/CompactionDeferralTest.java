@@ -14,7 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CompactionDeferralTest {
-    private static final int DEFERRED_FILE_COUNT = CompactionDeferral.MAX_LEVEL_0_FILE_COUNT - 1;
+    private static final int DEFERRED_FILE_COUNT = Level0Merger.FILES_PER_RUN - 1;
     private static final long INTERVAL_NANOS = 100_000_000;
     private static final long SYNC_NANOS = 500_000;
 
@@ -30,7 +30,7 @@ class CompactionDeferralTest {
         try (ReadView view = fixture.getStore().openReadView()) {
             rows = view.getKeyspace(fixture.getTable().primaryKey().keyspaceId());
         }
-        deferral = new CompactionDeferral(List.of(rows));
+        deferral = new CompactionDeferral(fixture.getStore(), List.of(rows), List.of(rows), () -> false);
         deferral.updateKeyspaces(false);
         flushFiles(DEFERRED_FILE_COUNT);
     }

@@ -77,6 +77,27 @@ class TreeShapeTest {
     }
 
     @Test
+    void backlogOmitsTheLastLevelIfLevel0IsCompactedIntoAnEmptyOne() throws RocksDBException {
+        try (Store store = Store.open(directory, StoreOptions.SMALL)) {
+            Keyspace rows = openKeyspace(store, "rows");
+            rows.setOptions(MutableColumnFamilyOptions.builder()
+                    .setDisableAutoCompactions(true)
+                    .setMaxBytesForLevelBase(1 << 20)
+                    .build());
+            for (int batch = 0; batch < 80; batch++) {
+                writeRandomRows(store, rows, ROWS_PER_BATCH);
+            }
+            store.flush();
+            rows.getRocksDb().compactRange(rows.getHandle());
+            writeRandomRows(store, rows, 1);
+            store.flush();
+
+            assertThat(rows.getFileBytes()).isGreaterThan(2 << 20);
+            assertThat(store.measureCompactionBacklog().level0CompactionBytes()).isZero();
+        }
+    }
+
+    @Test
     void opensFewFilesAtAStart() throws RocksDBException {
         int rowCount = 200_000;
         try (Store store = Store.open(directory, OPTIONS)) {

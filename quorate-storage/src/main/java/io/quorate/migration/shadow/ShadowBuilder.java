@@ -361,7 +361,7 @@ public final class ShadowBuilder implements AutoCloseable {
         Attempt resumed = attempt;
         Attempt current = resumed == null ? startAttempt() : resumed;
         Capture capture = current.capture();
-        try (CompactionDeferral _ = current.keyspaces().deferCompactions(environment.store(), environment.layout());
+        try (CompactionDeferral _ = current.keyspaces().deferCompactions(environment);
                 TaskManifest manifest = openManifest(capture.getState());
                 WorkerPool workers = environment.throttle().createWorkerPool()) {
             CompletableFuture<Boolean> stateFlush = workers.submit(() -> makeStateDurable(capture));

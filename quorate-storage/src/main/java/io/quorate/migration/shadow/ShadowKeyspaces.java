@@ -54,16 +54,20 @@ record ShadowKeyspaces(
     }
 
     /**
-     * Spares compactions of the keyspaces that no client reads yet, and of the source's rows if the cut-over drops them.
-     * Filters keep the additional files from most reads of rows, but not from range reads of the source's indexes.
+     * Spares compactions of the keyspaces that no client reads yet and, in a rewrite, of the source's. The delta is left
+     * to RocksDB, because the apply thread scans it.
      */
-    CompactionDeferral deferCompactions(Store store, ShadowLayout layout) {
-        Stream<Keyspace> replaced = layout.rewritesRows() ? Stream.of(source) : Stream.empty();
+    CompactionDeferral deferCompactions(BuildEnvironment environment) {
+        List<Keyspace> sourceKeyspaces = Stream.concat(Stream.of(source), identicalIndexes.stream())
+                .distinct()
+                .toList();
+        Stream<Keyspace> served = environment.layout().rewritesRows() ? sourceKeyspaces.stream() : Stream.empty();
         return CompactionDeferral.start(
-                store,
-                source,
-                Stream.concat(replaced, parts.stream().filter(listWritten()::contains))
-                        .toList());
+                environment.store(),
+                sourceKeyspaces,
+                Stream.concat(served, parts.stream().filter(listWritten()::contains))
+                        .toList(),
+                () -> environment.throttle().getMaxRowsPerSecond() > 0);
     }
 
     @Override
