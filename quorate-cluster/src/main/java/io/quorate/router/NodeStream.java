@@ -12,6 +12,7 @@ import io.quorate.base.SqlException;
 import io.quorate.mysql.Packet;
 import io.quorate.mysql.PacketAssembler;
 import io.quorate.mysql.Responses;
+import io.quorate.mysql.multiplex.Multiplexer;
 import io.quorate.mysql.relay.RelayCodec;
 import io.quorate.mysql.relay.RelayMessage;
 import java.io.EOFException;
@@ -25,6 +26,7 @@ import org.slf4j.LoggerFactory;
 
 /** Exchanges the relay messages of one session or monitor with a node. Confined to its event loop. */
 final class NodeStream extends SimpleChannelInboundHandler<ByteBuf> {
+    private static final int BINLOG_WINDOW_BYTES = 1 << 20;
     private static final int FIRST_REPLY_TIMEOUT_SECONDS = 5;
     private static final Logger LOG = LoggerFactory.getLogger(NodeStream.class);
 
@@ -85,6 +87,11 @@ final class NodeStream extends SimpleChannelInboundHandler<ByteBuf> {
             channel.config().setAutoRead(false);
             future.addListener(_ -> channel.config().setAutoRead(--pauseCount == 0));
         }
+    }
+
+    /** For a stream of the binary log, which carries 25 MB/s at peak load (journal/long-copy.md). */
+    void raiseWindow() {
+        Multiplexer.raiseWindow(channel, BINLOG_WINDOW_BYTES);
     }
 
     /** Keeps TCP from delivering any message later, and ends every stream of the connection. */

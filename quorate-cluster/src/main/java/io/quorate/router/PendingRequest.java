@@ -149,11 +149,15 @@ final class PendingRequest {
         byte[] received = prependBufferedParts(packets);
         discardBufferedParts();
         streaming = streaming
-                || (received.length > 0 && Command.isBinlogDump(command.getType()))
+                || (received.length > 0 && isBinlogDump())
                 || received.length > MAX_BUFFERED_BYTES
                 || !responseMemory.tryReserveMemory(received.length);
         bufferedResponse = streaming ? EMPTY : received;
         return streaming ? received : EMPTY;
+    }
+
+    boolean isBinlogDump() {
+        return Command.isBinlogDump(command.getType());
     }
 
     void discardBufferedParts() {

@@ -164,8 +164,7 @@ final class RouterSession implements CommandHandler, NodeStream.Listener {
         switch (message) {
             case RelayMessage.Response response -> handleResponse(requireNonNull(request), response);
             case RelayMessage.ResponsePart part ->
-                requireNonNull(node)
-                        .pauseUntil(client.sendFragment(requireNonNull(request).addResponsePart(part.packets())));
+                handleResponsePart(requireNonNull(request), requireNonNull(node), part);
             case RelayMessage.Activity activity -> requireNonNull(request).recordActivity(activity.computing());
             case RelayMessage.Attached attached -> handleAttached(attached);
             case RelayMessage.Refusal refusal -> {
@@ -379,6 +378,13 @@ final class RouterSession implements CommandHandler, NodeStream.Listener {
         holdDeadline = null;
         readStartNanos = isWritable() ? 0 : System.nanoTime();
         requireNonNull(node).sendMessage(attempt);
+    }
+
+    private void handleResponsePart(PendingRequest pending, NodeStream stream, RelayMessage.ResponsePart part) {
+        if (pending.isBinlogDump()) {
+            stream.raiseWindow();
+        }
+        stream.pauseUntil(client.sendFragment(pending.addResponsePart(part.packets())));
     }
 
     private void handleResponse(PendingRequest answered, RelayMessage.Response response) {

@@ -3,6 +3,7 @@ package io.quorate.workload.client;
 import com.github.shyiko.mysql.binlog.BinaryLogClient;
 import com.github.shyiko.mysql.binlog.event.Event;
 import com.github.shyiko.mysql.binlog.event.deserialization.EventDeserializer;
+import com.github.shyiko.mysql.binlog.io.ByteArrayInputStream;
 import com.github.shyiko.mysql.binlog.network.SSLMode;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -13,8 +14,11 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.Socket;
 import java.net.SocketException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.logging.Level;
@@ -34,6 +38,22 @@ public final class BinlogConnection implements AutoCloseable {
     private final BinaryLogClient client;
     private @Nullable Exception failure;
 
+    /** The library reads most fields byte by byte, and does not buffer a TLS socket. */
+    private static final class WholeEventDeserializer extends EventDeserializer {
+        private static final int HEADER_BYTES = 19;
+        private static final int LENGTH_OFFSET = 9;
+
+        @Override
+        public @Nullable Event nextEvent(ByteArrayInputStream input) throws IOException {
+            byte[] header = input.read(HEADER_BYTES);
+            byte[] event = Arrays.copyOf(
+                    header,
+                    ByteBuffer.wrap(header).order(ByteOrder.LITTLE_ENDIAN).getInt(LENGTH_OFFSET));
+            input.fill(event, HEADER_BYTES, event.length - HEADER_BYTES);
+            return super.nextEvent(new ByteArrayInputStream(event));
+        }
+    }
+
     BinlogConnection(Address address, SqlAccount account, String gtids) {
         LIBRARY_LOG.setLevel(Level.OFF);
         client = new BinaryLogClient(address.host(), address.port(), account.user(), account.password());
@@ -42,7 +62,7 @@ public final class BinlogConnection implements AutoCloseable {
         client.setKeepAlive(false);
         client.setHeartbeatInterval(HEARTBEAT_INTERVAL.toMillis());
         client.setSocketFactory(() -> socket);
-        EventDeserializer deserializer = new EventDeserializer();
+        EventDeserializer deserializer = new WholeEventDeserializer();
         deserializer.setCompatibilityMode(
                 EventDeserializer.CompatibilityMode.DATE_AND_TIME_AS_LONG,
                 EventDeserializer.CompatibilityMode.CHAR_AND_BINARY_AS_BYTE_ARRAY);

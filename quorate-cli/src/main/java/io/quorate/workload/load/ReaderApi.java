@@ -16,7 +16,15 @@ public final class ReaderApi {
     static final Endpoint<PollRequest, Results> POLL =
             Endpoint.ofCommand("bench/reader/poll", PollRequest.class, Results.class);
 
+    static final Endpoint<FeedRequest, Empty> START_FEED =
+            Endpoint.ofCommand("bench/reader/start-feed", FeedRequest.class, Empty.class);
+    static final Endpoint<Empty, FeedConsumer.Status> FEED_STATUS =
+            Endpoint.ofQuery("bench/reader/feed-status", Empty.class, FeedConsumer.Status.class);
+
     private ReaderApi() {}
+
+    /** Starts a {@link FeedConsumer}, and ends any earlier one. */
+    public record FeedRequest(String group, boolean throughRouter, TableParameters table) {}
 
     /**
      * Starts a share of 1 / {@code clientCount} of the reads of {@code load}, and ends any earlier run.

@@ -17,9 +17,13 @@ import org.jspecify.annotations.Nullable;
 /** Sends a share of the reads of a benchmark that runs on another machine. Thread-safe. */
 public final class ReaderService implements AutoCloseable {
     private static final Duration POLL_TIMEOUT = Duration.ofSeconds(30);
+    /** The computation of a report can delay the benchmark's polls. */
+    private static final Duration FEED_POLL_TIMEOUT = Duration.ofMinutes(3);
 
     private final BiFunction<String, Boolean, GroupEndpoints> endpointResolver;
     private @Nullable Run run;
+    private volatile @Nullable FeedConsumer feed;
+    private volatile long lastFeedPollNanos;
 
     /** {@code endpointResolver} receives the name of a group, and whether to read through a router. */
     public ReaderService(BiFunction<String, Boolean, GroupEndpoints> endpointResolver, HttpRoutes routes) {
@@ -27,10 +31,37 @@ public final class ReaderService implements AutoCloseable {
         routes.addEndpoint(ReaderApi.CLOCK, _ -> Timing.getNanos());
         routes.addAction(ReaderApi.START, this::startRun);
         routes.addEndpoint(ReaderApi.POLL, this::pollRun);
+        routes.addAction(ReaderApi.START_FEED, this::startFeed);
+        routes.addEndpoint(ReaderApi.FEED_STATUS, _ -> pollFeed());
+    }
+
+    private void startFeed(ReaderApi.FeedRequest request) {
+        TableModel model = request.table().createModel();
+        model.getLedger().assumeRemoteWriter();
+        FeedConsumer started =
+                new FeedConsumer(model, endpointResolver.apply(request.group(), request.throughRouter()));
+        lastFeedPollNanos = Timing.getNanos();
+        feed = started;
+        Thread.startVirtualThread(() -> {
+            try (started) {
+                while (started.equals(feed) && Timing.getNanos() - lastFeedPollNanos < FEED_POLL_TIMEOUT.toNanos()) {
+                    Timing.sleep(Duration.ofSeconds(1));
+                }
+            }
+        });
+    }
+
+    private FeedConsumer.Status pollFeed() {
+        FeedConsumer current = feed;
+        if (current == null) {
+            throw OperationException.ofRefusal("the reader has no change feed");
+        }
+        lastFeedPollNanos = Timing.getNanos();
+        return current.getStatus();
     }
 
     private synchronized void startRun(ReaderApi.StartRequest request) {
-        close();
+        closeRun();
         Run started = new Run(endpointResolver.apply(request.group(), request.throughRouter()), request);
         run = started;
         Thread.startVirtualThread(started::closeWhenAbandoned);
@@ -48,7 +79,12 @@ public final class ReaderService implements AutoCloseable {
     }
 
     @Override
-    public synchronized void close() {
+    public void close() {
+        feed = null;
+        closeRun();
+    }
+
+    private synchronized void closeRun() {
         if (run != null) {
             run.close();
         }

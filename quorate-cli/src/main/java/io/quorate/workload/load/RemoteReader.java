@@ -54,6 +54,12 @@ public record RemoteReader(AdminClient client, Address address, String group, Ta
         return run;
     }
 
+    /** The service closes the consumer once nobody polls it. */
+    ChangeFeed startFeed(boolean throughRouter) {
+        client.call(address, ReaderApi.START_FEED, new ReaderApi.FeedRequest(group, throughRouter, table), TIMEOUT);
+        return new ChangeFeed(() -> client.call(address, ReaderApi.FEED_STATUS, Empty.INSTANCE, TIMEOUT), () -> {});
+    }
+
     /** Its error of up to one network delay moves a read within the timeline, and changes no latency. */
     private long measureClockOffsetNanos() {
         return LongStream.generate(

@@ -3,6 +3,7 @@ package io.quorate.workload.load;
 import io.quorate.workload.Tasks;
 import io.quorate.workload.Timing;
 import io.quorate.workload.client.GroupEndpoints;
+import io.quorate.workload.table.RowHasher;
 import io.quorate.workload.table.TableLoader;
 import io.quorate.workload.table.TableModel;
 import io.quorate.workload.table.TableVerifier;
@@ -68,13 +69,14 @@ public final class TableWorkload implements AutoCloseable {
         return findings.summarize();
     }
 
-    /** Call before any traffic. The feed follows the router's write address or the primary, and is verified with the table. */
+    /** Call before any traffic. The consumer runs with the first remote reader, if any, and is verified with the table. */
     public ChangeFeed attachChangeFeed() {
-        GroupEndpoints.Router router = endpoints.router();
-        changeFeed = new ChangeFeed(
-                model,
-                monitor.waitForPrimaryEndpoint(),
-                router == null ? monitor::waitForPrimaryEndpoint : router::writeEndpoint);
+        if (remoteReaders.isEmpty()) {
+            FeedConsumer consumer = new FeedConsumer(model, endpoints);
+            changeFeed = new ChangeFeed(consumer::getStatus, consumer::close);
+        } else {
+            changeFeed = remoteReaders.getFirst().startFeed(hasRouter());
+        }
         return changeFeed;
     }
 
@@ -188,7 +190,9 @@ public final class TableWorkload implements AutoCloseable {
                         model,
                         migrated ? model.getTargetLayout() : model.getSourceLayout(),
                         rowListener);
-        return changeFeed == null ? verifier.apply(_ -> {}) : changeFeed.compareTable(verifier);
+        return changeFeed == null
+                ? verifier.apply(_ -> {})
+                : changeFeed.compareTable(new RowHasher(model, migrated), verifier);
     }
 
     @Override

@@ -2,17 +2,14 @@ package io.quorate.workload.table;
 
 import io.quorate.workload.Findings;
 import io.quorate.workload.PagedLongArray;
-import io.quorate.workload.table.ColumnModel.Role;
 import java.util.Arrays;
-import java.util.List;
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A consumer's copy of the table, as one hash of each row, which starts with the loaded rows. The image before each change
  * must equal the copy, so a lost, repeated or reordered change is found even if a later one overwrites it. One thread applies
- * the changes; any thread may then compare rows.
+ * the changes, and any may read the checksum.
  */
 public final class ChangeReplay {
     private static final long UNCHANGED = 0;
@@ -21,44 +18,18 @@ public final class ChangeReplay {
     private final TableModel model;
     private final Findings findings;
     private final PagedLongArray rowHashes = new PagedLongArray();
-    private volatile Projection projection;
-    private volatile long rowCount;
-
-    /** The positions in one layout of the columns that identify a row or that updates write. */
-    private record Projection(List<ColumnModel> columns, int[] positions, int referencePosition) {
-        static Projection create(TableLayout layout, TableLayout otherLayout) {
-            List<ColumnModel> columns = layout.columns();
-            return new Projection(
-                    columns,
-                    layout.getColumns(Role.ID, Role.REFERENCE, Role.INDEXED, Role.UNINDEXED, Role.REVISION).stream()
-                            .filter(column ->
-                                    otherLayout.columns().stream().anyMatch(other -> other.salt() == column.salt()))
-                            .mapToInt(columns::indexOf)
-                            .toArray(),
-                    columns.indexOf(layout.getColumns(Role.REFERENCE).getFirst()));
-        }
-
-        long hashRow(IntFunction<@Nullable Object> values) {
-            long hash = 0;
-            for (int position : positions) {
-                hash += ValueGenerator.mixBits(
-                        ValueGenerator.mixBits(columns.get(position).salt())
-                                + RowDigest.hashValue(values.apply(position)));
-            }
-            return hash | Long.MIN_VALUE;
-        }
-    }
+    private final LongAdder checksumChange = new LongAdder();
+    private RowHasher hasher;
 
     public ChangeReplay(TableModel model, Findings findings) {
         this.model = model;
         this.findings = findings;
-        projection = Projection.create(model.getSourceLayout(), model.getTargetLayout());
-        rowCount = model.getLedger().getLoadedRowCount();
+        hasher = new RowHasher(model, false);
     }
 
     /** Later images have the target layout. */
     public void applyMigration() {
-        projection = Projection.create(model.getTargetLayout(), model.getSourceLayout());
+        hasher = new RowHasher(model, true);
     }
 
     /** The images have the values of a binary log. {@code before} is null for an insert, and {@code after} for a delete. */
@@ -71,43 +42,28 @@ public final class ChangeReplay {
         }
     }
 
-    /** Compares a row of the final table, as read over SQL, with the copy. */
-    public void compareRow(@Nullable Object[] values) {
-        int row = model.parseRowNumber(values[projection.referencePosition()]);
-        if (row < 0 || getHash(row) != projection.hashRow(position -> values[position])) {
-            findings.add("the feed did not end with this row of the table: %.400s".formatted(Arrays.toString(values)));
-        }
-    }
-
-    public void compareRowCount(long tableRowCount) {
-        if (rowCount != tableRowCount) {
-            findings.add("the feed ended with row_count=%d, expected %d".formatted(rowCount, tableRowCount));
-        }
+    /** Returns the sum of the hashes of the copy's rows, less {@link RowHasher#sumLoadedRows}. */
+    public long getChecksumChange() {
+        return checksumChange.sum();
     }
 
     private void applyImage(@Nullable Object[] image, boolean isRemoved) {
-        List<ColumnModel> columns = projection.columns();
-        if (image.length != columns.size()) {
-            findings.add("a row image has column_count=%d, expected %d".formatted(image.length, columns.size()));
+        if (image.length != hasher.getColumnCount()) {
+            findings.add(
+                    "a row image has column_count=%d, expected %d".formatted(image.length, hasher.getColumnCount()));
             return;
         }
-        IntFunction<@Nullable Object> values =
-                position -> columns.get(position).generator().type().convertLoggedValue(image[position]);
-        int row = model.parseRowNumber(values.apply(projection.referencePosition()));
-        long hash = projection.hashRow(values);
+        @Nullable Object[] values = hasher.convertImage(image);
+        int row = hasher.getRowNumber(values);
+        long hash = hasher.hashRow(values);
         if (row < 0 || getHash(row) != (isRemoved ? hash : ABSENT)) {
             findings.add("the %s image of row %d does not follow from the earlier changes: %.400s"
-                    .formatted(
-                            isRemoved ? "old" : "new",
-                            row,
-                            IntStream.of(projection.positions())
-                                    .mapToObj(values)
-                                    .toList()));
+                    .formatted(isRemoved ? "old" : "new", row, Arrays.toString(values)));
         }
         if (row >= 0) {
             rowHashes.set(row, isRemoved ? ABSENT : hash);
         }
-        rowCount = isRemoved ? rowCount - 1 : rowCount + 1;
+        checksumChange.add(isRemoved ? -hash : hash);
     }
 
     private long getHash(int row) {
@@ -115,9 +71,6 @@ public final class ChangeReplay {
         if (hash != UNCHANGED) {
             return hash;
         }
-        return model.getLedger().isLoaded(row)
-                ? projection.hashRow(
-                        position -> model.generateValue(projection.columns().get(position), row, 0))
-                : ABSENT;
+        return model.getLedger().isLoaded(row) ? hasher.hashLoadedRow(row) : ABSENT;
     }
 }

@@ -7,6 +7,7 @@ import io.quorate.workload.Findings;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -25,16 +26,18 @@ class ChangeReplayTest {
         replay.applyMigration();
         layout = model.getTargetLayout();
         replay.applyChange(createImage(3, 1), createImage(3, 2));
-        replay.compareRow(createRow(3, 2));
-        replay.compareRow(createRow(5, 0));
-        replay.compareRowCount(ROW_COUNT - 1);
+        RowHasher hasher = new RowHasher(model, true);
+        assertThat(hasher.sumLoadedRows() + replay.getChecksumChange())
+                .isEqualTo(IntStream.range(0, ROW_COUNT)
+                        .filter(row -> row != 4)
+                        .mapToLong(row -> hasher.hashRow(createRow(row, row == 3 ? 2 : 0)))
+                        .sum());
         assertThat(findings.summarize().examples()).isEmpty();
     }
 
     @Test
     void findsLostChangeThatLaterOneOverwrites() {
         replay.applyChange(createImage(3, 1), createImage(3, 2));
-        replay.compareRow(createRow(3, 2));
         assertThat(findings.summarize().examples()).singleElement().asString().contains("old image of row 3");
     }
 
@@ -47,10 +50,9 @@ class ChangeReplayTest {
     }
 
     @Test
-    void findsLostLastUpdateAndLostDelete() {
-        replay.compareRow(createRow(3, 1));
-        replay.compareRowCount(ROW_COUNT - 1);
-        assertThat(findings.summarize().count()).isEqualTo(2);
+    void changesChecksumWithEachUpdate() {
+        replay.applyChange(createImage(3, 0), createImage(3, 1));
+        assertThat(replay.getChecksumChange()).isNotZero();
     }
 
     private @Nullable Object[] createRow(int row, int version) {

@@ -69,6 +69,11 @@ public final class Multiplexer extends SimpleChannelInboundHandler<ByteBuf> {
         ((StreamChannel) stream).flushConnection();
     }
 
+    /** Lets the other end have {@code byteCount} bytes of {@code stream} in transit, unless it may have more already. */
+    public static void raiseWindow(Channel stream, int byteCount) {
+        ((StreamChannel) stream).raiseWindow(byteCount);
+    }
+
     /** Reports {@code cause} to every stream and closes it. The caller closes the connection. */
     public void failStreams(Throwable cause) {
         writer.close();

@@ -32,6 +32,7 @@ final class StreamChannel extends AbstractChannel {
     /** The bytes received since the last grant of credit. */
     private int receivedBytes;
 
+    private int windowBytes = WINDOW_BYTES;
     private volatile boolean open = true;
 
     StreamChannel(Multiplexer multiplexer, int streamId) {
@@ -53,6 +54,13 @@ final class StreamChannel extends AbstractChannel {
     void addSendCredit(int byteCount) {
         sendCreditBytes += byteCount;
         flush();
+    }
+
+    void raiseWindow(int byteCount) {
+        if (open && byteCount > windowBytes) {
+            writer.writeHeader(new FrameHeader(streamId, FrameHeader.Type.CREDIT, byteCount - windowBytes));
+            windowBytes = byteCount;
+        }
     }
 
     void flushConnection() {

@@ -87,6 +87,22 @@ class MultiplexerTest {
     }
 
     @Test
+    void raisesTheWindowOfOneStreamOnce() {
+        Channel sender = openAndWrite(new byte[0]).channel();
+        exchangeFrames();
+        Receiver receiver = acceptedStreams.getFirst();
+        receiver.stream.config().setAutoRead(false);
+
+        Multiplexer.raiseWindow(receiver.stream, 3 * StreamChannel.WINDOW_BYTES);
+        Multiplexer.raiseWindow(receiver.stream, 3 * StreamChannel.WINDOW_BYTES);
+        ChannelFuture write = sender.writeAndFlush(Unpooled.wrappedBuffer(createBytes(4 * StreamChannel.WINDOW_BYTES)));
+        exchangeFrames();
+
+        assertThat(write.isDone()).isFalse();
+        assertThat(receiver.input.size()).isEqualTo(3 * StreamChannel.WINDOW_BYTES);
+    }
+
+    @Test
     void closesOneStreamAfterItsDataAndAllWithTheConnection() {
         Channel other = openAndWrite(createBytes(1)).channel();
         openAndWrite(createBytes(10)).addListener(ChannelFutureListener.CLOSE);

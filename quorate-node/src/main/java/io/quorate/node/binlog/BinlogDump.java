@@ -31,7 +31,9 @@ final class BinlogDump implements BinlogCursor.Listener {
     /** Lets a stream outlast a change of its node's role. */
     private static final Duration UNREADABLE_TIMEOUT = Duration.ofSeconds(2);
 
-    private static final int SEND_BYTES = 64 << 10;
+    /** Each send waits for one iteration of a busy event loop. This is just below the largest part of a response. */
+    private static final int SEND_BYTES = 120 << 10;
+
     private static final byte[] NO_PACKETS = {};
 
     private final BinlogSource source;
