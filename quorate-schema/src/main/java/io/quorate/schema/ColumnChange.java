@@ -41,8 +41,13 @@ public record ColumnChange(Column source, Column target) {
 
     /** Returns the target column with the source's initial value, which it needs unless every row is rewritten. */
     public Column inheritInitialValue() {
+        return keepsFields() ? copyInitialValue() : target.withInitialValue(null);
+    }
+
+    /** Requires {@link #hasSameEncoding()}. The value may not fit the target column. */
+    Column copyInitialValue() {
         ByteReader field = new ByteReader(ValueCodec.encodeInitialValue(source));
-        return target.withInitialValue(keepsFields() ? ValueCodec.readValue(target.type(), field) : null);
+        return target.withInitialValue(ValueCodec.readValue(target.type(), field));
     }
 
     /** Returns whether converting any value that fits, and converting it back, gives the original value. */
@@ -132,7 +137,7 @@ public record ColumnChange(Column source, Column target) {
     }
 
     /** Returns whether each value that fits the target type keeps its field bytes. */
-    private boolean hasSameEncoding() {
+    boolean hasSameEncoding() {
         ColumnType from = source.type();
         ColumnType to = target.type();
         return switch (from.kind().getFamily()) {

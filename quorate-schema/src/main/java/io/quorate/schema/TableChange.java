@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Classifies the change between two layouts of one table, whose columns are matched by id. */
@@ -32,8 +33,12 @@ public record TableChange(TableDefinition source, TableDefinition target) {
     }
 
     private boolean addsColumnWithoutValue() {
+        return listColumnsWithoutValue().findAny().isPresent();
+    }
+
+    Stream<Column> listColumnsWithoutValue() {
         return target.columns().stream()
-                .anyMatch(column -> source.findColumnById(column.id()).isEmpty() && !column.hasValidInitialValue());
+                .filter(column -> source.findColumnById(column.id()).isEmpty() && !column.hasValidInitialValue());
     }
 
     /** Returns a source index that has exactly the entries of the target's {@code index}, whatever the rows are. */
@@ -200,16 +205,23 @@ public record TableChange(TableDefinition source, TableDefinition target) {
      * only {@linkplain #findIdenticalIndex identical} indexes, and none if nothing but {@code forceRewrite} causes it.
      */
     public TableDefinition planTarget(boolean forceRewrite) {
-        boolean requiresRewrite = requiresRewrite();
-        List<IndexDefinition> reusable =
-                new ArrayList<>(forceRewrite && !requiresRewrite ? List.of() : source.indexes());
+        return requiresRewrite()
+                ? reuseIndexes(
+                        index -> !index.isPrimary() && findIdenticalIndex(index).isPresent())
+                : reuseIndexes(_ -> !forceRewrite);
+    }
+
+    /** Assigns the keyspace of a source index with the same entries to each target index that {@code mayReuse} accepts. */
+    TableDefinition reuseIndexes(Predicate<IndexDefinition> mayReuse) {
+        List<IndexDefinition> reusable = new ArrayList<>(source.indexes());
         List<IndexDefinition> planned = new ArrayList<>();
         for (IndexDefinition index : target.indexes()) {
             Optional<IndexDefinition> match = reusable.stream()
-                    .filter(_ -> !requiresRewrite
-                            || (!index.isPrimary() && findIdenticalIndex(index).isPresent()))
+                    .filter(_ -> mayReuse.test(index))
                     .filter(candidate -> canReuseEntries(candidate, index))
-                    .max(Comparator.comparing(candidate -> candidate.keyspaceId() == index.keyspaceId()));
+                    .max(Comparator.comparing(
+                                    (IndexDefinition candidate) -> candidate.keyspaceId() == index.keyspaceId())
+                            .thenComparing(candidate -> candidate.name().equals(index.name())));
             match.ifPresent(reusable::remove);
             planned.add(
                     index.withKeyspaceId(match.map(IndexDefinition::keyspaceId).orElse(IndexDefinition.UNASSIGNED)));
@@ -290,11 +302,11 @@ public record TableChange(TableDefinition source, TableDefinition target) {
                 && findChangedExpressions().computesColumn(columnId);
     }
 
-    private Stream<ColumnChange> listColumnChanges() {
+    Stream<ColumnChange> listColumnChanges() {
         return source.columns().stream().flatMap(column -> findColumnChange(column.id()).stream());
     }
 
-    private Optional<ColumnChange> findColumnChange(int columnId) {
+    Optional<ColumnChange> findColumnChange(int columnId) {
         return source.findColumnById(columnId)
                 .flatMap(from -> target.findColumnById(columnId).map(to -> new ColumnChange(from, to)));
     }

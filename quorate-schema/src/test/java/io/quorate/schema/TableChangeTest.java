@@ -36,7 +36,7 @@ class TableChangeTest {
         for (int i = 0; i < 12; i++) {
             Object value = schemas.generateValue(source.type());
             Object converted = convertOrNull(value, source, target);
-            if (change.keepsFields()) {
+            if (change.keepsFields() || (change.hasSameEncoding() && converted != null)) {
                 assertThat(encodeField(target, converted)).as("%s", change).isEqualTo(encodeField(source, value));
             }
             if (change.cannotFail()) {

@@ -302,7 +302,7 @@ public final class Transaction {
             if (snapshotNames == null) {
                 snapshotNames = new SnapshotNames(snapshot.getCatalog());
             }
-            if (!snapshot.canRead(definition) || !snapshotNames.bindNames(definition)) {
+            if (!snapshot.hasValidRows(definition) || !snapshotNames.bindNames(definition)) {
                 throw createLayoutError(table);
             }
         }

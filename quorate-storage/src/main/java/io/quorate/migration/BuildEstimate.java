@@ -27,6 +27,7 @@ public record BuildEstimate(
     private static final double SPACE_MARGIN = 0.1;
 
     private static final double NANOS_PER_SOURCE_BYTE = 8;
+    private static final double NANOS_PER_VALIDATED_BYTE = 3;
     private static final double NANOS_PER_WRITTEN_BYTE = 9;
     private static final double NANOS_PER_SORTED_ENTRY = 1200;
 
@@ -47,6 +48,10 @@ public record BuildEstimate(
                 return new BuildEstimate(rowCount, 0, 0, Duration.ZERO);
             }
             long sourceBytes = rows.estimateBytes();
+            if (!plan.buildsKeyspaces()) {
+                return new BuildEstimate(
+                        rowCount, 0, 0, Duration.ofNanos((long) (NANOS_PER_VALIDATED_BYTE * sourceBytes)));
+            }
             SpaceEstimator.Sizes sizes = new SpaceEstimator(
                             plan, zone, plan.selectConversionVersion(store.getGroupVersion()), view, rows)
                     .estimateSizes(rowCount, sourceBytes);

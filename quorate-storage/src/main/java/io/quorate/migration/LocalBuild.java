@@ -72,14 +72,12 @@ final class LocalBuild {
 
     /** Thread-safe. */
     ShadowPlan createShadowPlan() {
-        MigrationPlan plan = stage.plan();
-        return new ShadowPlan(
-                stage.buildId(), plan.source(), plan.target(), zone, plan.selectValueCheck(), conversionVersion);
+        return stage.plan().createShadowPlan(stage.buildId(), zone, conversionVersion);
     }
 
-    /** Times the build, which must not have been resumed from an earlier process. */
+    /** Times the build, which must not have been resumed from an earlier process. A scan alone does not predict a copy. */
     void startTiming() {
-        isTimed = true;
+        isTimed = stage.plan().buildsKeyspaces();
     }
 
     /** Returns the duration of a timed build once, at the first call after it is ready. */

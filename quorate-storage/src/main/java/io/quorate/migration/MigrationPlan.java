@@ -1,14 +1,18 @@
 package io.quorate.migration;
 
+import io.quorate.migration.shadow.ShadowPlan;
 import io.quorate.schema.ConversionVersion;
 import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.RowNumberColumn;
+import io.quorate.schema.RowValidation;
 import io.quorate.schema.TableChange;
 import io.quorate.schema.TableDefinition;
 import io.quorate.schema.codec.ValueCheck;
 import io.quorate.store.GroupVersion;
+import java.time.ZoneId;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongSupplier;
 
@@ -32,7 +36,9 @@ public record MigrationPlan(
         /** A row does not fit if a value would lose information. From group version 4 on. */
         LOSSLESS_CONVERSION,
         /** Like {@link #LOSSLESS_CONVERSION}, and also if a dropped column lacks its initial value. No index is kept. From group version 4 on. */
-        LOSSLESS_DROP
+        LOSSLESS_DROP,
+        /** The target keeps the source's rows, each of which must fit it. From group version 4 on. */
+        VALIDATE_ROWS
     }
 
     public MigrationPlan(long layoutVersion, TableDefinition source, TableDefinition target, long autoIncrement) {
@@ -88,16 +94,40 @@ public record MigrationPlan(
         METADATA,
         /** The rows stay, and some secondary indexes are built. */
         INDEX_BUILD,
+        /** The rows stay and are checked against the target, and any new secondary indexes are built. */
+        VALIDATE,
         /** The rows and the indexes that change are built. */
         REWRITE
     }
 
     public Method getMethod() {
+        if (hasRule(Rule.VALIDATE_ROWS)) {
+            return Method.VALIDATE;
+        }
         List<IndexDefinition> builtIndexes = listBuiltIndexes();
         if (builtIndexes.isEmpty()) {
             return Method.METADATA;
         }
         return builtIndexes.getFirst().isPrimary() ? Method.REWRITE : Method.INDEX_BUILD;
+    }
+
+    /** Returns the same change with {@link Method#VALIDATE}, if it would rewrite the rows only to check them. */
+    public Optional<MigrationPlan> findValidation() {
+        return new RowValidation(new TableChange(source, target))
+                .planTarget()
+                .map(validated -> new MigrationPlan(layoutVersion, source, validated, autoIncrement, rules)
+                        .withRule(Rule.VALIDATE_ROWS));
+    }
+
+    /** Returns whether the target has a keyspace that each node must build before it can serve the cut-over. */
+    public boolean buildsKeyspaces() {
+        return !listBuiltIndexes().isEmpty();
+    }
+
+    /** Returns the inputs of the build {@code buildId}. */
+    ShadowPlan createShadowPlan(long buildId, ZoneId zone, ConversionVersion conversionVersion) {
+        return new ShadowPlan(
+                buildId, source, target, zone, selectValueCheck(), conversionVersion, hasRule(Rule.VALIDATE_ROWS));
     }
 
     /** Returns whether every row must have a value in the source's {@link RowNumberColumn} before the build starts. */

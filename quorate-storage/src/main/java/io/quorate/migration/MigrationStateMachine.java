@@ -218,7 +218,8 @@ public final class MigrationStateMachine {
         if (running.plan().needsReplacement(environment.getGroupVersion())) {
             throw createRefusal("cut over", cutOver.id(), "its plan predates group version 3");
         }
-        if (!environment.prepareCutOver(running, index)) {
+        // The primary has checked the same rows, so a node's own validation need not have ended.
+        if (running.plan().buildsKeyspaces() && !environment.prepareCutOver(running, index)) {
             return ApplyResult.BLOCKED;
         }
         try {

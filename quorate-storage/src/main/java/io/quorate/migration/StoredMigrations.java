@@ -181,7 +181,7 @@ public final class StoredMigrations implements EntryHandler, MigrationEnvironmen
 
     @Override
     public boolean prepareCutOver(Stage.Running stage, long index) {
-        if (stage.plan().getMethod() == MigrationPlan.Method.METADATA || builds.prepareCutOver(stage, index)) {
+        if (builds.prepareCutOver(stage, index)) {
             return true;
         }
         // Release 0.1.0 would serve the incomplete table.

@@ -1,6 +1,7 @@
 package io.quorate.store;
 
 import io.quorate.platform.BlockReader;
+import io.quorate.schema.TableChange;
 import io.quorate.schema.TableDefinition;
 import io.quorate.store.catalog.Catalog;
 import io.quorate.store.entry.KeyRange;
@@ -66,6 +67,27 @@ public final class ReadView implements AutoCloseable {
                 && version.pendingChecks.stream()
                         .filter(check -> check.target().id() == table.id() && readsShadowKeyspace(table))
                         .allMatch(this::runCheckOnce);
+    }
+
+    /**
+     * Like {@link #canRead}, and also requires that every row is known to fit {@code table}. A validation changes no
+     * keyspace, so a view from before its end can hold rows that the later definition forbids.
+     */
+    public boolean hasValidRows(TableDefinition table) {
+        TableDefinition stored = version.catalog.findTable(table.id());
+        if (!canRead(table)) {
+            return false;
+        }
+        return (stored != null && impliesValidRows(stored, table))
+                || (version.completeTargets.stream().anyMatch(target -> impliesValidRows(target, table))
+                        && version.pendingChecks.stream()
+                                .filter(check -> check.target().id() == table.id())
+                                .allMatch(this::runCheckOnce));
+    }
+
+    private static boolean impliesValidRows(TableDefinition earlier, TableDefinition later) {
+        return earlier.primaryKey().keyspaceId() == later.primaryKey().keyspaceId()
+                && !new TableChange(earlier, later).requiresRewrite();
     }
 
     private boolean readsShadowKeyspace(TableDefinition table) {

@@ -1,6 +1,7 @@
 package io.quorate.store;
 
 import io.quorate.platform.BlockReader;
+import io.quorate.schema.TableDefinition;
 import io.quorate.store.cache.RowKey;
 import io.quorate.store.catalog.Catalog;
 import io.quorate.store.entry.KeyRange;
@@ -25,6 +26,7 @@ final class StoreVersion extends ReferenceCounted {
     final Catalog catalog;
     final long appliedIndex;
     final long commitTimeMicros;
+    final List<TableDefinition> completeTargets;
     final List<PendingCheck> pendingChecks;
     final Snapshot snapshot;
     final long sequence;
@@ -36,10 +38,12 @@ final class StoreVersion extends ReferenceCounted {
             Catalog catalog,
             long appliedIndex,
             long commitTimeMicros,
+            List<TableDefinition> completeTargets,
             List<PendingCheck> pendingChecks) {
         database.retain();
         keyspaces.retain();
         pendingChecks.forEach(check -> check.keyspaces().forEach(Keyspace::retain));
+        this.completeTargets = completeTargets;
         this.pendingChecks = pendingChecks;
         this.database = database;
         this.keyspaces = keyspaces;

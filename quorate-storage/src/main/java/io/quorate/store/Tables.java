@@ -276,7 +276,13 @@ final class Tables {
             }
         }
         return new StoreVersion(
-                database, readableKeyspaces, catalog, appliedIndex, commitTime.getMicros(), pendingChecks);
+                database,
+                readableKeyspaces,
+                catalog,
+                appliedIndex,
+                commitTime.getMicros(),
+                completeTargets,
+                pendingChecks);
     }
 
     /** Returns a version without tables from before {@code cutOver}, because a restart has lost the real one. */
@@ -288,6 +294,7 @@ final class Tables {
                 new Catalog(cutOver.schemaVersion(), Map.of(), Map.of()),
                 cutOver.logIndex() - 1,
                 PayloadHeader.NO_COMMIT_TIME,
+                List.of(),
                 List.of());
         keyspaces.release();
         return version;

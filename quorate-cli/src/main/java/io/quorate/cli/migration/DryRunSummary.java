@@ -66,6 +66,9 @@ record DryRunSummary(
                     report.estimatedRows(),
                     Math.ceilDiv(report.requiredDiskBytes(), 1 << 20),
                     TextFormat.formatSeconds(report.estimatedSeconds()));
+            if (report.copyReason() != null) {
+                findings.append("%s would copy the table for %s\n".formatted(report.group(), report.copyReason()));
+            }
             if (report.refusal() != null) {
                 findings.append("%s would refuse: %s\n".formatted(report.group(), report.refusal()));
             }

@@ -13,7 +13,12 @@ record LayoutChange(Method method, boolean revertible, String clauses) {
     enum Method {
         METADATA,
         INDEX_BUILD,
-        REWRITE
+        VALIDATE,
+        REWRITE;
+
+        boolean checksRows() {
+            return this == VALIDATE || this == REWRITE;
+        }
     }
 
     /** Each change applies to the result of the previous one, and the first to the result of the last. */
@@ -21,7 +26,7 @@ record LayoutChange(Method method, boolean revertible, String clauses) {
             ofRewrite("COMMENT 'rewritten', ALGORITHM=COPY"),
             ofRewrite("DROP PRIMARY KEY, ADD PRIMARY KEY (id DESC)"),
             ofRewrite("DROP KEY by_token, ADD UNIQUE KEY by_token (last_token, id), ALGORITHM=COPY"),
-            ofRewrite("CONVERT TO CHARACTER SET latin1"),
+            new LayoutChange(Method.VALIDATE, true, "CONVERT TO CHARACTER SET latin1"),
             ofMetadata("MODIFY reference BIGINT NULL DEFAULT 0 FIRST"),
             ofIndexBuild("ADD KEY replacement (last_token, reference, parity) INVISIBLE"),
             ofMetadata("ALTER INDEX replacement VISIBLE, ALTER reference SET DEFAULT 1"),
@@ -49,11 +54,11 @@ record LayoutChange(Method method, boolean revertible, String clauses) {
                     .withoutRevert());
 
     /**
-     * Returns whether a revert passes {@code --accept-data-loss}. Without it, the revert checks every value and is always a
-     * rewrite, so the other methods would not run. The numbers of an added AUTO_INCREMENT column need the option.
+     * Returns whether a revert passes {@code --accept-data-loss}. Without it, the revert checks every row, so the
+     * methods without that check would not run. The numbers of an added AUTO_INCREMENT column need the option.
      */
     boolean acceptsDataLossInRevert() {
-        return method != Method.REWRITE || clauses.contains("ADD COLUMN");
+        return !method.checksRows() || clauses.contains("ADD COLUMN");
     }
 
     private static LayoutChange ofMetadata(String clauses) {

@@ -18,9 +18,9 @@ record ListLayout(int generation, int changeIndex, boolean uniqueReference) {
 
     /** Returns the layout after the next change, with a generation above {@code lastUsedGeneration}. */
     ListLayout planSuccessor(int lastUsedGeneration, boolean withUniqueReference) {
-        // The parity of the generation selects the type of last_token, which only a rewrite can narrow.
-        boolean wideToken =
-                getNextChange().method() != LayoutChange.Method.REWRITE || !ListTable.hasWideToken(generation);
+        // The parity of the generation selects the type of last_token, which only a method that checks the rows can
+        // narrow.
+        boolean wideToken = !getNextChange().method().checksRows() || !ListTable.hasWideToken(generation);
         int next = lastUsedGeneration + (ListTable.hasWideToken(lastUsedGeneration + 1) == wideToken ? 1 : 2);
         return new ListLayout(next, (changeIndex + 1) % LayoutChange.CYCLE.size(), withUniqueReference);
     }

@@ -29,7 +29,12 @@ class ListLayoutTest {
             TableDefinition target = planTarget(table, layout.formatMigration(successor, false));
             TableDefinition targetForRevert = planTarget(table, layout.formatMigration(successor, true));
 
-            assertThat(new MigrationPlan(1, table, target, 0).getMethod().name())
+            MigrationPlan plan = new MigrationPlan(1, table, target, 0);
+            if (!change.clauses().contains("ALGORITHM=COPY")) {
+                plan = plan.findValidation().orElse(plan);
+            }
+
+            assertThat(plan.getMethod().name())
                     .as(change.clauses())
                     .isEqualTo(change.method().name());
             if (change.revertible()) {

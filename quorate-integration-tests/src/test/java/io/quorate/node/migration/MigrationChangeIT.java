@@ -1,10 +1,13 @@
 package io.quorate.node.migration;
 
 import static io.quorate.node.migration.MigratingTable.GROUP;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.quorate.cluster.admin.migration.GroupMigration.State;
 import io.quorate.log.LogSettings;
 import io.quorate.testing.ClusterFixture;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,6 +15,7 @@ import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import tools.jackson.databind.JsonNode;
 
 /** Runs each kind of change on real processes, with writes before and after a failover and the cut-over. */
 class MigrationChangeIT {
@@ -56,6 +60,53 @@ class MigrationChangeIT {
             table.waitForState(State.COMPLETED);
             table.assertEqualsExpected();
         }
+    }
+
+    @Test
+    void validatesWithoutACopyThroughConflictsAndAFailover() throws SQLException {
+        String change = "MODIFY quantity SMALLINT NOT NULL, MODIFY code VARCHAR(12) NOT NULL";
+        MigratingTable table = new MigratingTable(CLUSTER, change);
+        table.executeSql("INSERT INTO items VALUES (-1, 'stored', NULL, 1, 'web', '1', '')");
+        JsonNode dryRun = table.runStart(change, "--dry-run").parseJson().at("/groups/0");
+        assertThat(dryRun.get("method").asText()).isEqualTo("validate");
+        assertThat(dryRun.get("required_disk_bytes").asLong()).isZero();
+        assertThat(dryRun.get("conflicts")).hasSize(1);
+        assertThat(table.runStart(change + ", ALGORITHM=COPY", "--dry-run")
+                        .parseJson()
+                        .at("/groups/0/copy_reason")
+                        .asText())
+                .startsWith("ALGORITHM=COPY");
+
+        table.startMigration(change, "--postpone-cut-over", "--on-conflict=wait");
+        assertThat(table.waitForState(State.BLOCKED).conflicts())
+                .singleElement()
+                .asString()
+                .contains("quantity");
+        table.writeRandomRows();
+        table.failOver();
+        table.waitForState(State.BLOCKED);
+        try (Connection reader = table.connectToPrimary()) {
+            reader.setAutoCommit(false);
+            String nullQuery = "SELECT id FROM items WHERE quantity IS NULL";
+            assertThat(MigratingTable.queryRows(reader, nullQuery)).hasSize(1);
+            table.executeSql("DELETE FROM items WHERE id = -1");
+            table.waitForState(State.READY);
+            table.executeSql("INSERT INTO items VALUES (-1, 'written when ready', 1, 1, 'web', '1', '')");
+            table.runControl("complete").assertExitCode(0);
+            table.waitForState(State.BLOCKED);
+            table.executeSql("DELETE FROM items WHERE id = -1");
+            table.waitForState(State.COMPLETED);
+
+            assertThatExceptionOfType(SQLException.class)
+                    .isThrownBy(() -> MigratingTable.queryRows(reader, nullQuery))
+                    .matches(error -> error.getErrorCode() == 1213);
+        }
+        table.writeRandomRows();
+        table.assertEqualsExpected();
+
+        table.runControl("revert", "--no-postpone-cut-over", "--wait").assertExitCode(0);
+        table.executeSql("ALTER TABLE expected MODIFY quantity INT, MODIFY code VARCHAR(20) NOT NULL");
+        table.assertEqualsExpected();
     }
 
     @Test

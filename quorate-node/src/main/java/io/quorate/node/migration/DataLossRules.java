@@ -24,15 +24,18 @@ final class DataLossRules {
                 isRevert && plan.getMethod() == MigrationPlan.Method.REWRITE ? plan.withRule(Rule.EXACT_VALUES) : plan;
             case REJECT -> {
                 if (isRevert && !change.listDroppedColumns().isEmpty()) {
-                    yield forceRewrite(plan).withRule(Rule.LOSSLESS_DROP);
+                    yield checkEveryRow(plan).withRule(Rule.LOSSLESS_DROP);
                 }
                 yield change.findLossyColumn(spec.zone()).isPresent() ? plan.withRule(Rule.LOSSLESS_CONVERSION) : plan;
             }
         };
     }
 
-    /** Only a rewrite checks every row and every write until the cut-over. */
-    private static MigrationPlan forceRewrite(MigrationPlan plan) {
+    /** A rewrite keeps no index then, because a row that does not fit has an entry in it. */
+    private static MigrationPlan checkEveryRow(MigrationPlan plan) {
+        if (plan.getMethod() != MigrationPlan.Method.REWRITE) {
+            return plan.withRule(Rule.VALIDATE_ROWS);
+        }
         TableDefinition target = plan.target()
                 .withIndexes(plan.target().indexes().stream()
                         .map(index -> index.withKeyspaceId(IndexDefinition.UNASSIGNED))

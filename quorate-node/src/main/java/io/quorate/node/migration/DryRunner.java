@@ -18,9 +18,12 @@ import io.quorate.migration.shadow.ConflictScan;
 import io.quorate.migration.shadow.ShadowPlan;
 import io.quorate.schema.Column;
 import io.quorate.schema.RowNumberColumn;
+import io.quorate.schema.RowValidation;
+import io.quorate.schema.TableChange;
 import io.quorate.schema.codec.ValueCheck;
 import io.quorate.schema.value.Coercion;
 import io.quorate.schema.value.Numbers;
+import io.quorate.sql.ddl.DdlParser;
 import io.quorate.sql.metadata.DefinitionFormatter;
 import java.math.BigInteger;
 import java.time.Duration;
@@ -97,8 +100,13 @@ final class DryRunner {
         return new DryRunReport(
                 group,
                 plan.source().getQualifiedName(),
-                Names.formatConstant(method),
+                Names.formatConstant(
+                        method != MigrationPlan.Method.REWRITE
+                                        && !spec.listValidatedKeys(plan).isEmpty()
+                                ? MigrationPlan.Method.VALIDATE
+                                : method),
                 method == MigrationPlan.Method.REWRITE,
+                method == MigrationPlan.Method.REWRITE ? describeCopyReason(spec, plan) : null,
                 estimate.rowCount(),
                 estimate.getRequiredBytes(),
                 estimateTime(plan, estimate).computeSeconds(maxRowsPerSecond),
@@ -114,6 +122,23 @@ final class DryRunner {
                         .toList(),
                 refusal.orElse(null),
                 DefinitionFormatter.formatTable(plan.source(), 1, ZoneOffset.UTC));
+    }
+
+    private static String describeCopyReason(MigrationSpec spec, MigrationPlan plan) {
+        if (plan.usesRowNumbers()) {
+            return RowNumberColumn.isForRowIds(plan.source())
+                    ? "the hidden key: it holds values of a dropped column, so the rows get numbers"
+                    : "AUTO_INCREMENT: the existing rows get numbers";
+        }
+        boolean isForced = spec.revertedId() == null
+                && DdlParser.parseAlterTable(spec.statement(), spec.defaultDatabase())
+                        .forcesRewrite();
+        return new RowValidation(new TableChange(plan.source(), plan.target()))
+                .findCopyReason()
+                .orElse(
+                        isForced
+                                ? "ALGORITHM=COPY, FORCE or ENGINE: the change itself needs no copy"
+                                : "the check of its rows: the method validate needs group version 4");
     }
 
     /** The scan converts each row with a placeholder for its number, so it cannot find that the last number does not fit. */
@@ -200,7 +225,8 @@ final class DryRunner {
                 plan.target(),
                 spec.zone(),
                 plan.selectValueCheck(),
-                plan.selectConversionVersion(local.store().getGroupVersion()));
+                plan.selectConversionVersion(local.store().getGroupVersion()),
+                plan.hasRule(MigrationPlan.Rule.VALIDATE_ROWS));
         ValueChangeCounter changes = new ValueChangeCounter();
         unfinishedScan = new Scan(
                 id,

@@ -217,7 +217,8 @@ final class MigrationPlanner {
             TableDefinition inverse = planInverse(spec.revertedId(), RowNumberColumn.removeFrom(source));
             checkConstraintNames(source, inverse);
             MigrationPlan plan = new MigrationPlan(layoutVersion, source, inverse, 0);
-            return CounterHistory.planCounter(store, migrations.get(), plan, true);
+            return CounterHistory.planCounter(
+                    store, migrations.get(), findValidation(plan).orElse(plan), true);
         }
         if (!source.hasName(spec.database(), spec.table())) {
             throw new SqlException(
@@ -231,6 +232,17 @@ final class MigrationPlanner {
         checkDatabase(plan.target().database(), spec);
         checkNameIsAvailable(catalog, plan.target());
         checkConstraintNames(source, plan.target());
+        // ALTER TABLE rounds FLOAT defaults, and an import only adds indexes.
+        MigrationPlan unnumbered = new MigrationPlan(
+                layoutVersion,
+                source,
+                isImportMigration(spec) ? plan.target().withColumns(source.columns()) : plan.target(),
+                plan.autoIncrement());
+        Optional<MigrationPlan> validation = alter.forcesRewrite() ? Optional.empty() : findValidation(unnumbered);
+        if (validation.isPresent()) {
+            return planCounter(validation.get());
+        }
+
         TableChange change = new TableChange(source, plan.target());
         boolean addsAutoIncrement = change.addsFirstAutoIncrementColumn();
         boolean numbersRowIds = needsNumberedRowIds(change);
@@ -253,9 +265,11 @@ final class MigrationPlanner {
             TableDefinition linked = RowNumberColumn.linkRowIdColumn(numbered, target);
             return planCounter(new MigrationPlan(layoutVersion, numbered, linked, plan.autoIncrement()));
         }
-        // ALTER TABLE rounds FLOAT defaults, and an import only adds indexes.
-        TableDefinition target = isImportMigration(spec) ? plan.target().withColumns(source.columns()) : plan.target();
-        return planCounter(new MigrationPlan(layoutVersion, source, target, plan.autoIncrement()));
+        return planCounter(unnumbered);
+    }
+
+    private Optional<MigrationPlan> findValidation(MigrationPlan plan) {
+        return store.getGroupVersion().isAtLeast(GroupVersion.V4) ? plan.findValidation() : Optional.empty();
     }
 
     private MigrationPlan planCounter(MigrationPlan plan) {

@@ -83,7 +83,18 @@ public final class FakeGroups implements GroupGateway {
         if (endpoint.equals(MigrationApi.DRY_RUN)) {
             return endpoint.responseType()
                     .cast(new DryRunReport(
-                            group, "shop.t", "metadata", false, 0, 0, 0, List.of(), List.of(), null, tableDefinition));
+                            group,
+                            "shop.t",
+                            "metadata",
+                            false,
+                            null,
+                            0,
+                            0,
+                            0,
+                            List.of(),
+                            List.of(),
+                            null,
+                            tableDefinition));
         }
         if (endpoint.equals(MigrationApi.LIST)) {
             return endpoint.responseType()

@@ -79,8 +79,8 @@ class DataLossRulesTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"REJECT, REWRITE", "ACCEPT, METADATA"})
-    void rewritesTheTableToCheckTheColumnThatARevertDrops(DataLossPolicy policy, MigrationPlan.Method expectedMethod) {
+    @CsvSource({"REJECT, VALIDATE", "ACCEPT, METADATA"})
+    void validatesTheColumnThatARevertDrops(DataLossPolicy policy, MigrationPlan.Method expectedMethod) {
         assertThat(planChange("INT", "DROP c", "m0", policy).getMethod()).isEqualTo(expectedMethod);
     }
 

@@ -3,6 +3,8 @@ package io.quorate.replication.simulation;
 import static io.quorate.replication.simulation.SafetyChecker.require;
 
 import io.quorate.migration.Migration;
+import io.quorate.migration.MigrationPlan;
+import io.quorate.migration.Stage;
 import io.quorate.replication.Member;
 import io.quorate.replication.NodeId;
 import java.time.Duration;
@@ -53,8 +55,13 @@ final class MigrationChecker {
                 completeNodes);
     }
 
-    void checkCutOver(long buildId, SimulatedBuild build, TableLayout layout) {
-        require(build.isComplete(buildId), "P4: a node cuts over to an incomplete shadow table", build);
+    void checkCutOver(Stage.Running stage, SimulatedBuild build, TableLayout layout) {
+        long buildId = stage.buildId();
+        if (stage.plan().getMethod() == MigrationPlan.Method.REWRITE) {
+            require(build.isComplete(buildId), "P4: a node cuts over to an incomplete shadow table", build);
+        } else if (!build.isComplete(buildId)) {
+            checker.countEvent("cut-overs during a node's validation");
+        }
         require(!layout.hasConflict(), "P4: a cut-over drops a row that does not fit", buildId);
         checkOutcome(buildId, "cut-overs");
     }

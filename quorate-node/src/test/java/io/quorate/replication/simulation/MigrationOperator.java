@@ -15,6 +15,9 @@ import java.util.List;
 final class MigrationOperator {
     private static final int MAX_MIGRATION_COUNT = 3;
 
+    /** The other migrations are rewrites. */
+    private static final String VALIDATION_ID = "m2";
+
     private static final TableDefinition SOURCE = StoreFixture.ITEMS.assignKeyspaceIds(() -> 0);
 
     private final SimulatedGroup group;
@@ -25,8 +28,10 @@ final class MigrationOperator {
         scheduler = group.scheduler;
     }
 
-    static MigrationPlan createPlan(TableLayout layout) {
-        return new MigrationPlan(layout.version(), SOURCE, StoreFixture.ITEMS, 0);
+    static MigrationPlan createPlan(String id, TableLayout layout) {
+        return id.equals(VALIDATION_ID)
+                ? new MigrationPlan(layout.version(), SOURCE, SOURCE, 0).withRule(MigrationPlan.Rule.VALIDATE_ROWS)
+                : new MigrationPlan(layout.version(), SOURCE, StoreFixture.ITEMS, 0);
     }
 
     static void submitMigration(NodeProcess primary, String id, boolean waitsOnConflict, Controls controls) {
@@ -40,7 +45,7 @@ final class MigrationOperator {
                 ZoneOffset.UTC,
                 null,
                 waitsOnConflict);
-        MigrationPlan plan = createPlan(primary.store.getTables().layout());
+        MigrationPlan plan = createPlan(id, primary.store.getTables().layout());
         primary.clients.submitWrite(new MigrationEntry.Submit(spec, controls, Instant.EPOCH, plan).encode());
     }
 

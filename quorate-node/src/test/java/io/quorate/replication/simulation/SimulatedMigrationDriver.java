@@ -163,8 +163,9 @@ final class SimulatedMigrationDriver {
         }
         switch (decision) {
             case Decision.Start() ->
-                process.clients.submitWrite(
-                        new MigrationEntry.Start(migration.getId(), MigrationOperator.createPlan(layout)).encode());
+                process.clients.submitWrite(new MigrationEntry.Start(
+                                migration.getId(), MigrationOperator.createPlan(migration.getId(), layout))
+                        .encode());
             case Decision.NumberRows _ -> throw new AssertionError("the simulated table has no rows to number");
             case Decision.Requeue _ -> throw new AssertionError("the simulated change has one conversion version");
             case Decision.CheckConflicts _ ->

@@ -192,7 +192,7 @@ final class SimulatedStore implements MigrationEnvironment, SimulatedPipeline.Ap
 
     @Override
     public long cutOver(Stage.Running stage) {
-        group.migrationChecker.checkCutOver(stage.buildId(), machine.build, tables.layout());
+        group.migrationChecker.checkCutOver(stage, machine.build, tables.layout());
         return ++layoutVersion;
     }
 

@@ -35,6 +35,7 @@ class SimulatorTest {
                         "snapshots",
                         "transfer progress reports",
                         "cut-overs",
+                        "cut-overs during a node's validation",
                         "migration rollbacks",
                         "nodes left out of a cut-over",
                         "replacements",

@@ -51,6 +51,11 @@ public record AlterTable(TableName table, TableClauses clauses) implements DdlSt
                 .findFirst();
     }
 
+    /** Returns whether the statement has ALGORITHM=COPY, FORCE or ENGINE. */
+    public boolean forcesRewrite() {
+        return clauses.contains(TableClause.ForceRewrite.class) || clauses.contains(TableClause.SetEngine.class);
+    }
+
     /** Predicts the layout, with new expressions of the oldest version. */
     public AlterPlan planChange(TableDefinition source, Instant now, ZoneId zone) {
         return planChange(source, now, zone, ConversionVersion.V2);
@@ -91,8 +96,7 @@ public record AlterTable(TableName table, TableClauses clauses) implements DdlSt
                 source, CheckListEditor.alterChecks(source, edited.withColumns(completedColumns), clauses), clauses);
         TableDefinition target = new TableChange(
                         source, ExpressionVersions.assignVersion(checked, source, expressionVersion))
-                .planTarget(clauses.contains(TableClause.ForceRewrite.class)
-                        || clauses.contains(TableClause.SetEngine.class));
+                .planTarget(forcesRewrite());
         // A table of an earlier release can already have such a key.
         if (TableValidator.hasInvisibleCandidateKey(target) && !TableValidator.hasInvisibleCandidateKey(source)) {
             throw TableValidator.createInvisibleKeyError();

@@ -36,7 +36,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Runs a random sequence of metadata changes, index builds, rewrites and reverts through the planner, the state machine
+ * Runs a random sequence of metadata changes, index builds, validations, rewrites and reverts through the planner, the state machine
  * and real builds, under random writes, controls and crashes, and compares the table with a reference model after each.
  */
 class MigrationSequencePropertyTest {
@@ -55,6 +55,7 @@ class MigrationSequencePropertyTest {
     private boolean paused;
     private boolean postponed;
     private boolean stagesWrites;
+    private boolean prefersValidation;
 
     @AfterEach
     void closeNode() {
@@ -76,6 +77,17 @@ class MigrationSequencePropertyTest {
         createTable();
         node.commitPayload(GroupVersion.V2.encodeEntry());
         stagesWrites = true;
+        runMigrations();
+    }
+
+    @ParameterizedTest
+    @MethodSource("io.quorate.migration.shadow.ShadowBuilderPropertyTest#generateFewSeeds")
+    void matchesModelAfterValidations(long seed) {
+        random = new Random((seed << 32) * 0x9E3779B97F4A7C15L + seed);
+        createTable();
+        node.commitPayload(GroupVersion.V4.encodeEntry());
+        stagesWrites = seed % 2 == 0;
+        prefersValidation = true;
         runMigrations();
     }
 
@@ -116,7 +128,10 @@ class MigrationSequencePropertyTest {
         try {
             AlterPlan plan = DdlParser.parseAlterTable(alterations.generateStatement(getTable()), TestNode.DATABASE)
                     .planChange(getTable(), TIME, ZoneOffset.UTC);
-            return createPlan(plan.target(), plan.autoIncrement());
+            MigrationPlan planned = createPlan(plan.target(), plan.autoIncrement());
+            boolean isSkipped =
+                    prefersValidation && planned.getMethod() != MigrationPlan.Method.VALIDATE && random.nextInt(8) > 0;
+            return isSkipped ? planRandomChange(alterations) : planned;
         } catch (SqlException invalidStatement) {
             assertThat(invalidStatement.getCode())
                     .as(invalidStatement.getMessage())
@@ -265,7 +280,10 @@ class MigrationSequencePropertyTest {
     }
 
     private MigrationPlan createPlan(TableDefinition target, long autoIncrement) {
-        return new MigrationPlan(getLayoutVersion(), getTable(), target, autoIncrement);
+        MigrationPlan plan = new MigrationPlan(getLayoutVersion(), getTable(), target, autoIncrement);
+        return prefersValidation
+                ? plan.findValidation().orElse(plan).withRule(MigrationPlan.Rule.VERSION_3_CONVERSION)
+                : plan;
     }
 
     private Stage.Running getStage() {

@@ -5,15 +5,18 @@ import io.quorate.schema.Column;
 import io.quorate.schema.ColumnType;
 import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.IndexPart;
+import io.quorate.schema.RowValidation;
 import io.quorate.schema.TableChange;
 import io.quorate.schema.TableDefinition;
 import io.quorate.schema.TypeKind;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Generates tables, and changes to them that build at least one index. */
 final class RandomLayouts {
@@ -88,6 +91,18 @@ final class RandomLayouts {
         return target.indexes().stream().anyMatch(index -> index.keyspaceId() == IndexDefinition.UNASSIGNED)
                 ? target.assignKeyspaceIds(new AtomicLong(FIRST_TARGET_KEYSPACE_ID)::getAndIncrement)
                 : generateTarget(source);
+    }
+
+    /** Returns a target that keeps the rows of {@code source} but not each of their values, and may have a new index. */
+    TableDefinition generateValidatedTarget(TableDefinition source, boolean buildsIndex) {
+        return Stream.generate(() -> new RowValidation(new TableChange(source, generateTarget(source))).planTarget())
+                .flatMap(Optional::stream)
+                .filter(target -> buildsIndex
+                        == target.indexes().stream()
+                                .anyMatch(index -> index.keyspaceId() == IndexDefinition.UNASSIGNED))
+                .findFirst()
+                .orElseThrow()
+                .assignKeyspaceIds(new AtomicLong(FIRST_TARGET_KEYSPACE_ID)::getAndIncrement);
     }
 
     private ColumnType generateType() {

@@ -58,6 +58,10 @@ class ShadowBuilderPropertyTest {
         return generateSeeds().filter(seed -> seed % 5 == 0);
     }
 
+    static LongStream generateValidationSeeds() {
+        return generateSeeds().filter(seed -> seed % 40 < 12);
+    }
+
     @AfterEach
     void closeScenario() {
         scenario.close();
@@ -115,6 +119,26 @@ class ShadowBuilderPropertyTest {
         remainingExports = 4;
         maxRowsPerSecond = random.nextBoolean() ? 2000 : 100_000;
         runMigration(random.nextBoolean());
+    }
+
+    /** The seed selects crashes after every step, exports or a slow replay, each with and without a new index. */
+    @ParameterizedTest
+    @MethodSource("generateValidationSeeds")
+    void matchesModelWhenRowsAreOnlyValidated(long seed) throws IOException {
+        random = new Random((seed << 40) ^ 0x9E3779B97F4A7C15L);
+        workerCount = seed % 3 == 0 ? 1 : 3;
+        maxStepsPerCrash = seed % 3 == 0 ? 2 : 20;
+        remainingExports = seed % 3 == 1 ? 4 : 0;
+        replaysSlowly = seed % 3 == 2;
+        movesKeys = seed % 4 < 2;
+        RandomLayouts layouts = new RandomLayouts(random);
+
+        runMigration(
+                random.nextBoolean(),
+                layouts.generateSource(),
+                source -> layouts.generateValidatedTarget(source, seed % 2 == 0));
+
+        assertThat(scenario.plan.validatesRows()).isTrue();
     }
 
     /** Few unrestricted changes leave an index identical. */

@@ -87,7 +87,9 @@ final class CompletedWork {
         switch (task.kind()) {
             case SCAN -> {
                 scan.advance(task.to(), result.rowCount());
-                addFiles(0, result);
+                if (!loads.isEmpty()) {
+                    addFiles(0, result);
+                }
                 for (int number = 0; number < runs.size(); number++) {
                     runs.get(number).addAll(result.runs().get(number));
                 }

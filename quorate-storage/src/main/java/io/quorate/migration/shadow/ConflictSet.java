@@ -83,7 +83,9 @@ final class ConflictSet {
         List<Function<ReadView, List<SuspectQueue.Element>>> readers =
                 List.of(unchecked.createReader(), vacatedKeys.createReader());
         return new PendingCheck(
-                layout.plan().target(), List.of(keyspace, keyspaces.parts().getLast()), view -> {
+                layout.plan().target(),
+                layout.hasKeyOwners() ? List.of(keyspace, keyspaces.parts().getLast()) : List.of(keyspace),
+                view -> {
                     SuspectChecker viewChecker = new SuspectChecker(layout, keyspaces);
                     return !hasConfirmed
                             && readers.stream()

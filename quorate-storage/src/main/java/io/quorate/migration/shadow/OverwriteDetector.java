@@ -20,8 +20,8 @@ final class OverwriteDetector {
 
     private final Store store;
     private final ShadowKeyspaces keyspaces;
-    private final Part rows;
-    private final boolean isEnabled;
+    /** Null if no check is needed. */
+    private final @Nullable Part rows;
 
     /** By the hash of each new key that the unwritten batch adds or removes, the hash of its source key. */
     private Map<Long, Long> unwrittenOwners = new HashMap<>();
@@ -29,8 +29,7 @@ final class OverwriteDetector {
     OverwriteDetector(Store store, ShadowLayout layout, ShadowKeyspaces keyspaces) {
         this.store = store;
         this.keyspaces = keyspaces;
-        rows = layout.parts().getFirst();
-        isEnabled = isEnabledFor(layout);
+        rows = isEnabledFor(layout) ? layout.parts().getFirst() : null;
     }
 
     static boolean isEnabledFor(ShadowLayout layout) {
@@ -55,20 +54,20 @@ final class OverwriteDetector {
 
     /** Throws {@code IllegalStateException} if the change of the row {@code sourceKey} touches another row's key. */
     void checkChange(BuildState state, byte[] sourceKey, @Nullable RowEntries removed, @Nullable RowEntries added) {
-        if (!isEnabled || (removed != null && added != null && removed.hasSameKey(rows.number(), added))) {
+        if (rows == null || (removed != null && added != null && removed.hasSameKey(rows.number(), added))) {
             return;
         }
         long owner = Digest.hashBytes(sourceKey, 0, sourceKey.length) | 1;
         if (removed != null) {
             Long previous = unwrittenOwners.put(removed.hashKey(rows.number()), NO_OWNER);
             if (previous != null && previous != owner) {
-                throw createError("deletes");
+                throw createError(rows, "deletes");
             }
         }
         if (added != null) {
             Long previous = unwrittenOwners.put(added.hashKey(rows.number()), owner);
-            if (previous == null ? isStored(added, state) : previous != NO_OWNER) {
-                throw createError("overwrites");
+            if (previous == null ? isStored(rows, added, state) : previous != NO_OWNER) {
+                throw createError(rows, "overwrites");
             }
         }
     }
@@ -80,7 +79,7 @@ final class OverwriteDetector {
     }
 
     /** Beyond the direct frontier the stored entries can be outdated. The read-back of such a range follows. */
-    private boolean isStored(RowEntries entries, BuildState state) {
+    private boolean isStored(Part rows, RowEntries entries, BuildState state) {
         if (!entries.isCovered(rows.number(), state.getDirectFrontier(rows.number()))) {
             return false;
         }
@@ -89,7 +88,7 @@ final class OverwriteDetector {
         }
     }
 
-    private IllegalStateException createError(String operation) {
+    private static IllegalStateException createError(Part rows, String operation) {
         return new IllegalStateException(
                 "verification of the writes to keyspace %s failed: a write %s the entry of another source row"
                         .formatted(rows.keyspaceName(), operation));

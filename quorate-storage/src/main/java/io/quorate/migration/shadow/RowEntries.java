@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class RowEntries {
     private final Part[] parts;
     private final @Nullable RowConverter converter;
+    private final boolean rewritesRows;
     private final IndexKeyEncoder encoder;
     private final ByteWriter convertedRow = new ByteWriter();
     /** The key and value of part {@code n} occupy {@code offsets[n]} to {@code offsets[n + 1]}. */
@@ -34,7 +35,8 @@ final class RowEntries {
 
         ShadowPlan plan = layout.plan();
         parts = layout.parts().toArray(Part[]::new);
-        converter = layout.rewritesRows() ? plan.createConverter() : null;
+        rewritesRows = layout.rewritesRows();
+        converter = rewritesRows || plan.validatesRows() ? plan.createConverter() : null;
         encoder = new IndexKeyEncoder(plan.target());
         offsets = new int[parts.length + 1];
         keyLengths = new int[parts.length];
@@ -55,15 +57,17 @@ final class RowEntries {
 
     private @Nullable SqlException convertRow(
             byte[] sourceKey, int sourceKeyLength, byte[] row, int rowOffset, int rowLength) {
-        if (converter == null) {
-            encoder.setRow(row, rowOffset, rowLength);
-        } else {
+        if (converter != null) {
             convertedRow.reset();
             try {
                 converter.convertRow(row, rowOffset, rowLength, convertedRow, encoder);
             } catch (SqlException e) {
                 return e;
             }
+        }
+        if (!rewritesRows && parts.length > 0) {
+            // Apply derives the keys from the stored row after the cut-over.
+            encoder.setRow(row, rowOffset, rowLength);
         }
         entries.reset();
         for (int number = 0; number < parts.length; number++) {

@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The keyspaces that a plan builds or verifies. Every source row that fits has exactly one entry in each. */
+/** The keyspaces that a plan builds or verifies, if any. Every source row that fits has exactly one entry in each. */
 record ShadowLayout(ShadowPlan plan, List<Part> parts) {
     enum Kind {
         /** The converted rows by their new primary key. */
@@ -116,6 +116,11 @@ record ShadowLayout(ShadowPlan plan, List<Part> parts) {
 
     /** Returns whether the last part is of kind {@link Kind#KEY_OWNERS}. */
     boolean hasKeyOwners() {
-        return parts.getLast().kind() == Kind.KEY_OWNERS;
+        return !parts.isEmpty() && parts.getLast().kind() == Kind.KEY_OWNERS;
+    }
+
+    /** Returns whether the first part holds the rows, and a scan of the source yields them in key order. */
+    boolean keepsRowOrder() {
+        return !parts.isEmpty() && parts.getFirst().inSourceOrder();
     }
 }

@@ -13,6 +13,7 @@ import java.time.ZoneId;
  * @param migrationId unique in the group and never reused, also for a retry
  * @param target every index whose keyspace id is not in {@code source} is built
  * @param zone the time zone of conversions to and from TIMESTAMP
+ * @param validatesRows whether the target keeps the source's rows, each of which must fit it
  */
 public record ShadowPlan(
         long migrationId,
@@ -20,7 +21,19 @@ public record ShadowPlan(
         TableDefinition target,
         ZoneId zone,
         ValueCheck valueCheck,
-        ConversionVersion conversionVersion) {
+        ConversionVersion conversionVersion,
+        boolean validatesRows) {
+    /** Creates the plan of an index build or a rewrite. */
+    public ShadowPlan(
+            long migrationId,
+            TableDefinition source,
+            TableDefinition target,
+            ZoneId zone,
+            ValueCheck valueCheck,
+            ConversionVersion conversionVersion) {
+        this(migrationId, source, target, zone, valueCheck, conversionVersion, false);
+    }
+
     public RowConverter createConverter() {
         return RowConverter.createChecked(source, target, zone, conversionVersion, valueCheck);
     }

@@ -30,11 +30,12 @@ final class SuspectChecker {
 
     /** Returns false if {@code suspect} needs neither a check nor a repair. A later write would report it again. */
     boolean mayHold(Suspect suspect, ReadView view) {
-        Part part = layout.parts().get(suspect.partNumber());
         return switch (suspect.kind()) {
             case UNFIT -> checkRow(suspect.key(), view) != null;
             case DUPLICATE ->
-                findKeySuffixes(part, suspect.key(), Frontier.ALL_KEYS, view).size() > 1;
+                findKeySuffixes(layout.parts().get(suspect.partNumber()), suspect.key(), Frontier.ALL_KEYS, view)
+                                .size()
+                        > 1;
             case VACATED -> !findOwners(suspect.key(), view).isEmpty();
         };
     }

@@ -81,8 +81,12 @@ final class TaskExecution {
     TaskResult runTask() throws IOException {
         switch (task.kind()) {
             case SCAN -> {
-                writeFiles(this::convertRows);
-                if (input.isIteratorSample()) {
+                if (parts.isEmpty()) {
+                    validateRows();
+                } else {
+                    writeFiles(this::convertRows);
+                }
+                if (input.isIteratorSample() && !parts.isEmpty()) {
                     digestRows();
                 }
             }
@@ -97,7 +101,7 @@ final class TaskExecution {
         }
         // The range of a scan consists of source keys, whose encoding can differ from that of the written keys.
         Frontier written = task.kind() == Task.Kind.LOAD
-                        || (task.to().coversAllKeys() && parts.getFirst().inSourceOrder())
+                        || (task.to().coversAllKeys() && job.getLayout().keepsRowOrder())
                 ? task.to()
                 : firstWrittenKey;
         return new TaskResult(
@@ -138,7 +142,7 @@ final class TaskExecution {
         SortBuffer[] buffers = job.acquireSortBuffers();
         RowEntries entries = new RowEntries(job.getLayout());
         boolean computesDigests = !input.isIteratorSample();
-        boolean keepsRowOrder = parts.getFirst().inSourceOrder();
+        boolean keepsRowOrder = job.getLayout().keepsRowOrder();
         int[] sortedParts =
                 parts.stream().filter(Part::needsSort).mapToInt(Part::number).toArray();
         long bufferedBytes = 0;
@@ -161,6 +165,40 @@ final class TaskExecution {
         }
         writeRuns(buffers);
         job.releaseSortBuffers(buffers);
+    }
+
+    /** No part has a digest in which a defect of the direct reads would show, so a sample compares both reads itself. */
+    private void validateRows() throws IOException {
+        RowEntries entries = new RowEntries(job.getLayout());
+        Digest difference = new Digest();
+        try (EntryCursor rows = openEntries(false)) {
+            while (rows.advance()) {
+                countEntry(rows);
+                digestRow(rows, entries);
+                if (input.isIteratorSample()) {
+                    difference.addHash(1, hashEntry(rows));
+                }
+            }
+        }
+        if (!input.isIteratorSample()) {
+            return;
+        }
+
+        try (EntryCursor rows = openEntries(true)) {
+            while (rows.advance()) {
+                difference.addHash(-1, hashEntry(rows));
+                meter.recordEntry(rows.getValueLength());
+            }
+        }
+        if (!difference.isZero()) {
+            throw new IllegalStateException(
+                    "verification of the scan failed: the direct read less the iterator's has %s, expected 0"
+                            .formatted(difference));
+        }
+    }
+
+    private static long hashEntry(EntryCursor cursor) {
+        return Digest.hashEntry(cursor.getArray(), 0, cursor.getKeyLength(), cursor.getValueLength());
     }
 
     private void writeRuns(SortBuffer[] buffers) throws IOException {
@@ -211,8 +249,7 @@ final class TaskExecution {
         DuplicateDetector detector = new DuplicateDetector(job.getLayout(), part);
         try (EntryCursor entries = openEntries(input.isIteratorSample())) {
             while (entries.advance()) {
-                digest.addHash(
-                        -1, Digest.hashEntry(entries.getArray(), 0, entries.getKeyLength(), entries.getValueLength()));
+                digest.addHash(-1, hashEntry(entries));
                 checkUniqueness(entries.getArray(), entries.getKeyLength(), part, detector);
                 countEntry(entries);
             }

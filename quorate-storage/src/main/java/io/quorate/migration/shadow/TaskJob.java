@@ -51,7 +51,8 @@ final class TaskJob {
                 DefinitionCodec.readTable(reader),
                 ZoneId.of(reader.readString()),
                 ValueCheck.valueOf(reader.readString()),
-                ConversionVersion.valueOf(reader.readString()));
+                ConversionVersion.valueOf(reader.readString()),
+                reader.readBoolean());
         return new TaskJob(
                 ShadowLayout.fromPlan(plan),
                 new Limits(reader.readVarLong(), reader.readVarLong(), reader.readVarInt()),
@@ -68,6 +69,7 @@ final class TaskJob {
         writer.writeString(plan.zone().getId());
         writer.writeString(plan.valueCheck().name());
         writer.writeString(plan.conversionVersion().name());
+        writer.writeBoolean(plan.validatesRows());
         writer.writeVarLong(limits.maxFileBytes());
         writer.writeVarLong(limits.sortBufferBytes());
         writer.writeVarInt(limits.maxTaskSuspects());

@@ -3,6 +3,7 @@ package io.quorate.migration.shadow;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.schema.ConversionVersion;
+import io.quorate.schema.TableChange;
 import io.quorate.schema.TableDefinition;
 import io.quorate.schema.codec.ValueCheck;
 import java.nio.file.Path;
@@ -34,13 +35,17 @@ final class BuildScenario implements AutoCloseable {
             UnaryOperator<TableDefinition> change,
             boolean writesUnfitRows) {
         node = new TestNode(directory, table);
+        TableDefinition changed = change.apply(node.getSource());
+        boolean keepsRows = changed.primaryKey().keyspaceId()
+                == node.getSource().primaryKey().keyspaceId();
         plan = new ShadowPlan(
                 1,
                 node.getSource(),
-                change.apply(node.getSource()),
+                changed,
                 ZoneOffset.UTC,
                 ValueCheck.NONE,
-                ConversionVersion.LATEST);
+                ConversionVersion.LATEST,
+                keepsRows && new TableChange(node.getSource(), changed).requiresRewrite());
         source = new ModelTable(plan.source());
         target = new ModelTable(plan.target());
         writer = new RandomWriter(

@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a migration would do in one group.
  *
- * @param method how the change is made: {@code metadata}, {@code index_build} or {@code rewrite}
+ * @param method how the change is made: {@code metadata}, {@code index_build}, {@code validate} or {@code rewrite}
+ * @param copyReason the clause that forces a rewrite, and why
  * @param requiredDiskBytes the additional space on each node
  * @param conflicts descriptions of the first rows that would not fit
  * @param changedValues the values that would be rounded or normalized
@@ -19,6 +20,7 @@ public record DryRunReport(
         String table,
         String method,
         boolean rewrite,
+        @Nullable String copyReason,
         long estimatedRows,
         long requiredDiskBytes,
         double estimatedSeconds,

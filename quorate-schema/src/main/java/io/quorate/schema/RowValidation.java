@@ -1,0 +1,55 @@
+package io.quorate.schema;
+
+import static io.quorate.schema.SqlQuoting.quoteIdentifier;
+
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Decides whether {@code change} needs only a check of the stored rows, and no copy (journal/validation.md). */
+public record RowValidation(TableChange change) {
+    /** Returns the clause after which a row that fits has other bytes or another primary key, with the reason. */
+    public Optional<String> findCopyReason() {
+        TableDefinition source = change.source();
+        Stream<String> conversions = change.listColumnChanges()
+                .filter(column -> !column.hasSameEncoding())
+                .map(column -> "MODIFY %s %s: the values of %s must be converted"
+                        .formatted(
+                                quoteIdentifier(column.target().name()),
+                                column.target().type().toSql(),
+                                column.source().type().toSql()));
+        Stream<String> keyChange = change.getPrimaryKeyEffect() == KeyEffect.SAME_BYTES
+                ? Stream.empty()
+                : Stream.of("PRIMARY KEY: the rows are stored under another key");
+        Stream<String> generatedColumns = change.findChangedExpressions().generatedColumns().stream()
+                .map(column -> "%s %s: the generated values must be computed"
+                        .formatted(
+                                source.findColumnById(column.id()).isPresent() ? "MODIFY" : "ADD",
+                                quoteIdentifier(column.name())));
+        Stream<String> addedColumns = change.listColumnsWithoutValue()
+                .map(column ->
+                        "ADD %s: it has no value for the existing rows".formatted(quoteIdentifier(column.name())));
+
+        return Stream.of(conversions, keyChange, generatedColumns, addedColumns)
+                .flatMap(reasons -> reasons)
+                .findFirst();
+    }
+
+    /**
+     * Returns a {@linkplain TableChange#planTarget planned target} that keeps the source's rows, if the change would
+     * rewrite them only to find those that do not fit.
+     */
+    public Optional<TableDefinition> planTarget() {
+        if (!change.requiresRewrite() || findCopyReason().isPresent()) {
+            return Optional.empty();
+        }
+
+        // A stored row that ends early still needs the initial values. If one does not fit, neither does that row.
+        TableDefinition target = change.target()
+                .withColumns(change.target().columns().stream()
+                        .map(column -> change.findColumnChange(column.id())
+                                .map(ColumnChange::copyInitialValue)
+                                .orElse(column))
+                        .toList());
+        return Optional.of(new TableChange(change.source(), target).reuseIndexes(_ -> true));
+    }
+}
