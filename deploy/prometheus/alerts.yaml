@@ -98,3 +98,32 @@ groups:
         annotations:
           summary: Rollout {{ $labels.id }} has a blocked group, or has stopped after a rollback.
           command: quorate migration show {{ $labels.id }}
+      - alert: QuorateMigrationStalled
+        # The progress excludes row numbering and the check of foreign keys. The other reasons are an operator's choice.
+        expr: >-
+          max by (group, id) (changes(quorate_migration_progress_ratio[5m])) == 0
+          and on (group, id)
+          quorate_migration_status{reason!~"queue|pause|postponement|row_numbering|foreign_keys"}
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Migration {{ $labels.id }} in group {{ $labels.group }} makes no progress.
+          command: quorate migration show {{ $labels.id }} --groups {{ $labels.group }}
+      - alert: QuorateImportStalled
+        expr: >-
+          max by (group, id) (changes(quorate_import_progress_ratio[5m]) + changes(quorate_import_copied_rows[5m])
+          + changes(quorate_import_verified_rows[5m])) == 0
+          and on (group, id)
+          (quorate_import_status{state!="following"} or quorate_import_status{reason!="none"})
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Import {{ $labels.id }} in group {{ $labels.group }} makes no progress.
+          command: quorate import show {{ $labels.id }}
+      - alert: QuorateImportLagging
+        expr: max by (group, id) (quorate_import_lag_seconds) > 300
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Import {{ $labels.id }} is {{ $value | humanizeDuration }} behind its source.
+          command: quorate import show {{ $labels.id }}

@@ -6,8 +6,10 @@ import static io.quorate.testing.SqlAssertions.queryLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.testing.ClusterFixture;
+import io.quorate.testing.MonitoringFiles;
 import io.quorate.testing.MysqlServer;
 import io.quorate.testing.Polling;
+import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLTransactionRollbackException;
 import java.util.List;
@@ -41,6 +43,7 @@ class ImportIT {
                     .assertExitCode(0);
             for (String counter : List.of("copied_rows", "verified_rows")) {
                 advanceImport(counter, 5_000);
+                assertExportsMetrics();
                 executeLargeTransaction();
                 killPrimary(writers);
                 advanceImport(counter, 30_000);
@@ -88,6 +91,16 @@ class ImportIT {
         shop.waitForStatus(
                 counter + " reaches " + rowCount, status -> status.get(counter).asLong() >= rowCount);
         throttleImport(1);
+    }
+
+    private static void assertExportsMetrics() throws IOException {
+        String page = MonitoringFiles.readMetrics(CLUSTER.getConfig().getNode(CLUSTER.waitForPrimary("g1")));
+
+        assertThat(MonitoringFiles.listUsedMetrics())
+                .filteredOn(name -> name.startsWith(MonitoringFiles.IMPORT_PREFIX))
+                .isNotEmpty()
+                .isSubsetOf(MonitoringFiles.listExportedMetrics(page));
+        assertThat(page).containsPattern("quorate_import_status.*state=\"(copying|verifying)\"");
     }
 
     private void throttleImport(int rowsPerSecond) {

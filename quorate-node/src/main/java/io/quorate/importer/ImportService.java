@@ -1,5 +1,6 @@
 package io.quorate.importer;
 
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.quorate.base.OperationException;
 import io.quorate.base.PeriodicTask;
 import io.quorate.base.SqlException;
@@ -32,6 +33,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -312,11 +314,23 @@ public final class ImportService implements AutoCloseable {
         return registry.listImports().stream().map(describer::describeImport).toList();
     }
 
+    public void registerMetrics(PrometheusRegistry metrics) {
+        new ImportMetrics(
+                        () -> streamUnfinishedOnPrimary()
+                                .map(describer::describeImport)
+                                .toList(),
+                        runner)
+                .registerGauges(metrics);
+    }
+
+    private Stream<StoredImport> streamUnfinishedOnPrimary() {
+        boolean isPrimary = host.commits().getWritableEpoch() != CommitService.NO_EPOCH;
+        return registry.listImports().stream().filter(stored -> isPrimary && !stored.isFinished());
+    }
+
     /** Returns the failed imports and those that cannot run, on the primary. */
     public List<NodeStatus.Alert> listAlerts() {
-        boolean isPrimary = host.commits().getWritableEpoch() != CommitService.NO_EPOCH;
-        return registry.listImports().stream()
-                .filter(stored -> isPrimary && !stored.isFinished())
+        return streamUnfinishedOnPrimary()
                 .filter(stored -> !stored.isRunnable()
                         || runner.findRetryReason(stored.id()).isPresent())
                 .map(stored -> new NodeStatus.Alert(

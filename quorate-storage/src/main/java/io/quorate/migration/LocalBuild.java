@@ -2,6 +2,7 @@ package io.quorate.migration;
 
 import io.quorate.base.Deadline;
 import io.quorate.migration.pacing.RowLimits;
+import io.quorate.migration.pacing.Throttle;
 import io.quorate.migration.shadow.ShadowBuilder;
 import io.quorate.migration.shadow.ShadowPlan;
 import io.quorate.migration.shadow.ShadowProgress;
@@ -24,7 +25,7 @@ final class LocalBuild {
             0,
             0,
             0,
-            "low disk space; the build was deleted, and restarts when it fits",
+            Throttle.LOW_DISK_SPACE + "; the build was deleted, and restarts when it fits",
             0,
             null);
 

@@ -29,6 +29,13 @@ public final class Migrations {
         return unfinished;
     }
 
+    /** Returns the unfinished migrations of a table, in the order in which they run. */
+    public List<Migration> listQueue(long tableId) {
+        return unfinished.stream()
+                .filter(migration -> migration.spec().tableId() == tableId)
+                .toList();
+    }
+
     /** Returns the layouts that the running migrations build. */
     public List<TableDefinition> listTargets() {
         return listUnfinished().stream()

@@ -102,7 +102,7 @@ public final class HttpRoutes {
                         handler));
     }
 
-    PrometheusRegistry getRegistry() {
+    public PrometheusRegistry getRegistry() {
         return registry;
     }
 

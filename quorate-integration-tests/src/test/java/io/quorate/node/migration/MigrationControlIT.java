@@ -230,7 +230,11 @@ class MigrationControlIT {
         String second = "ADD KEY by_priority (priority)";
         MigratingTable table = new MigratingTable(CLUSTER, first, second);
         table.startMigration(first, POSTPONE);
-        table.runStart("DROP COLUMN missing", "--id=invalid").assertExitCode(0);
+        assertThat(table.runStart("DROP COLUMN missing", "--id=refused")
+                        .assertExitCode(3)
+                        .stderr())
+                .contains("1091");
+        table.runStart("ADD COLUMN priority INT", "--id=invalid").assertExitCode(0);
         table.runStart(second, "--id=queued").assertExitCode(0);
 
         table.failOver();
@@ -238,7 +242,7 @@ class MigrationControlIT {
         assertSqlError(() -> table.executeSql("TRUNCATE items"), 3572, table.getId());
         table.runControl("complete").assertExitCode(0);
 
-        assertThat(table.waitForState("invalid", State.ROLLED_BACK).error()).contains("1091");
+        assertThat(table.waitForState("invalid", State.ROLLED_BACK).error()).contains("1060");
         table.waitForState("queued", State.COMPLETED);
         table.assertEqualsExpected();
     }

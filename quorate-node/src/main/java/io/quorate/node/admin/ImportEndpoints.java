@@ -12,6 +12,7 @@ public final class ImportEndpoints {
     private ImportEndpoints() {}
 
     public static void registerRoutes(HttpRoutes routes, CommitService commits, ImportService imports) {
+        imports.registerMetrics(routes.getRegistry());
         routes.addEndpoint(
                 ImportApi.START, request -> runOnPrimary(commits, epoch -> imports.startImport(epoch, request)));
         routes.addEndpoint(

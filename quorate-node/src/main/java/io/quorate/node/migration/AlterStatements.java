@@ -104,9 +104,7 @@ final class AlterStatements {
                                     other.zone().getId().equals("Z") ? "+00:00" : other.zone(),
                                     other.defaultDatabase()));
         }
-        List<Migration> queue = current.listUnfinished().stream()
-                .filter(migration -> migration.spec().tableId() == table.id())
-                .toList();
+        List<Migration> queue = current.listQueue(table.id());
         TableDefinition layout = queue.stream()
                 .findFirst()
                 .flatMap(Migration::findPlan)

@@ -34,6 +34,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Combines a migration's replicated state with the reports of the nodes. Only the primary has those. Thread-safe. */
 final class MigrationDescriber {
+    static final String UNREACHABLE_PHASE = "unreachable";
+
     private record Status(State state, @Nullable String waitReason) {}
 
     private final String group;
@@ -61,6 +63,12 @@ final class MigrationDescriber {
 
     List<GroupMigration> describeAll() {
         return migrations.get().listAll().stream().map(this::describeMigration).toList();
+    }
+
+    List<GroupMigration> describeUnfinished() {
+        return migrations.get().listUnfinished().stream()
+                .map(this::describeMigration)
+                .toList();
     }
 
     GroupMigration describeMigration(Migration migration) {
@@ -220,7 +228,7 @@ final class MigrationDescriber {
         String node = voter.id().name();
         Report report = reports.findReport(voter).orElse(null);
         if (report == null) {
-            return new NodeProgress(node, "unreachable", null, null, null, null, "no recent report", leftOut);
+            return new NodeProgress(node, UNREACHABLE_PHASE, null, null, null, null, "no recent report", leftOut);
         }
         if (running.plan().getMethod() == MigrationPlan.Method.METADATA) {
             return new NodeProgress(

@@ -93,6 +93,17 @@ final class MigrationPlanner {
         return plan;
     }
 
+    /** See {@link QueuedStatementCheck}. */
+    void checkQueuedStatement(MigrationSpec spec) {
+        List<Migration> queue = migrations.get().listQueue(spec.tableId());
+        TableDefinition current = store.getCatalog().findTable(spec.tableId());
+        // A concurrent copy of the request may have completed the change.
+        if (current != null && migrations.get().findById(spec.id()).isEmpty()) {
+            new QueuedStatementCheck(store.getGroupVersion().getExpressionVersion())
+                    .checkStatement(spec, current, queue);
+        }
+    }
+
     /** Returns whether the build does not fit, but may once the nodes have deleted dropped data and reported that. */
     boolean isAwaitingSpace(MigrationSpec spec) {
         return store.hasRecentDrop(SPACE_REPORT_DELAY)
@@ -155,7 +166,9 @@ final class MigrationPlanner {
 
     /** Returns the layouts that the table may have at the start of a new migration, since each earlier one can roll back. */
     private List<TableDefinition> predictLayouts(long tableId) {
-        List<MigrationSpec> queue = listUnfinished(tableId);
+        List<MigrationSpec> queue = migrations.get().listQueue(tableId).stream()
+                .map(Migration::spec)
+                .toList();
         List<TableDefinition> layouts = new ArrayList<>();
         Optional.ofNullable(store.getCatalog().findTable(tableId))
                 .map(RowNumberColumn::removeFrom)
@@ -164,13 +177,6 @@ final class MigrationPlanner {
             predictTarget(spec, layouts.getLast()).ifPresent(layouts::add);
         }
         return layouts;
-    }
-
-    private List<MigrationSpec> listUnfinished(long tableId) {
-        return migrations.get().listUnfinished().stream()
-                .map(Migration::spec)
-                .filter(spec -> spec.tableId() == tableId)
-                .toList();
     }
 
     /** Returns nothing if {@code spec} is invalid for {@code source}, or changes neither it nor its counter. */

@@ -83,6 +83,7 @@ public final class MigrationService implements AutoCloseable {
     private final DryRunner dryRunner;
     private final DdlService ddlService;
     private final MigrationAlerts alerts;
+    private final MigrationDescriber describer;
     private double publishedFraction;
 
     /** Loads the migrations of the store and resumes their builds. Apply must not have started. */
@@ -117,17 +118,11 @@ public final class MigrationService implements AutoCloseable {
                 group.isRewriteDelayed(),
                 () -> local.store().getGroupVersion().isAtLeast(GroupVersion.V4) ? buildOrder : BuildOrder.ALL_NODES));
         RolloutFences fences = new RolloutFences(storedMigrations, committer, group.replica());
-        MigrationDescriber describer =
-                new MigrationDescriber(group.name(), migrations, reports, drivers, planner, fences);
+        describer = new MigrationDescriber(group.name(), migrations, reports, drivers, planner, fences);
         endpoints = new MigrationEndpoints(
                 group.commitService(), migrations, planner, committer, submitter, describer, fences);
         importMigrations = new ImportMigrations(migrations, planner, submitter, endpoints);
-        alerts = new MigrationAlerts(
-                group.name(),
-                migrations,
-                builds,
-                drivers,
-                () -> group.commitService().getWritableEpoch() != CommitService.NO_EPOCH);
+        alerts = new MigrationAlerts(group.name(), migrations, builds, drivers, this::isPrimary);
         dryRunner = new DryRunner(group.name(), local, planner, builds.getSpeed(), scheduler::requestStep);
         ddlService = new ReplicatedDdlService(
                 committer, new AlterStatements(migrations, committer, submitter, waiters), describer);
@@ -165,8 +160,14 @@ public final class MigrationService implements AutoCloseable {
                 && builds.listReports().stream().anyMatch(report -> !report.isReady() && !report.isFailed());
     }
 
+    private boolean isPrimary() {
+        return group.commitService().getWritableEpoch() != CommitService.NO_EPOCH;
+    }
+
     public void registerEndpoints(HttpRoutes routes) {
         endpoints.registerEndpoints(routes, dryRunner);
+        MigrationMetrics.registerGauges(
+                routes.getRegistry(), () -> isPrimary() ? describer.describeUnfinished() : List.of());
     }
 
     public void start() {

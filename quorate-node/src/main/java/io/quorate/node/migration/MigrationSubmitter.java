@@ -38,8 +38,8 @@ final class MigrationSubmitter {
     }
 
     /**
-     * Completes once the submission is applied. A migration that need not queue is planned first, on the calling
-     * thread, so that an invalid change throws {@code SqlException} and leaves no record. The caller holds the schema
+     * Completes once the submission is applied. A migration is planned or, if it must queue, checked first, on
+     * the calling thread, so that an invalid change throws {@code SqlException} and leaves no record. The caller holds the schema
      * lock, unless the change adds no constraint name.
      */
     CompletableFuture<@Nullable Void> submitMigration(long epoch, MigrationSpec spec, Controls controls) {
@@ -73,9 +73,14 @@ final class MigrationSubmitter {
 
     /** A concurrent copy of the request may have completed the change, which a second plan would refuse. */
     private @Nullable MigrationPlan planUnlessQueued(MigrationSpec spec, Instant now) {
-        return isTableMigrating(spec) || migrations.get().findById(spec.id()).isPresent()
-                ? null
-                : planner.planStart(spec, now);
+        if (migrations.get().findById(spec.id()).isPresent()) {
+            return null;
+        }
+        if (isTableMigrating(spec)) {
+            planner.checkQueuedStatement(spec);
+            return null;
+        }
+        return planner.planStart(spec, now);
     }
 
     private CompletableFuture<@Nullable Void> commitSubmission(

@@ -2,6 +2,7 @@ package io.quorate.node.migration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.quorate.base.ErrorCode;
 import io.quorate.base.SqlException;
@@ -32,6 +33,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Checks the primary's steps before the build of a queued migration. */
 class MigrationStartTest {
@@ -59,6 +62,33 @@ class MigrationStartTest {
 
             assertThat(primary.planner.keepsRowNumbers(plan.source())).isFalse();
             assertThat(primary.planner.planNumbering(plan).rules()).contains(MigrationPlan.Rule.RESET_AUTO_INCREMENT);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            ADD KEY (a, b)                      | true
+            ADD a INT                           | true
+            ADD KEY (b), ADD KEY (label)        | true
+            ADD c INT, ALGORITHM=INSTANT        | true
+            ADD KEY (c)                         | false
+            ADD KEY (label, renamed)            | false
+            MODIFY id TEXT                      | false
+            """)
+    void refusesAQueuedStatementOnlyIfNoOutcomeOfTheEarlierOnesMakesItValid(String clauses, boolean isAccepted) {
+        try (Primary primary = new Primary(directory)) {
+            List<String> earlier = List.of("ADD a INT, ADD KEY (a)", "RENAME COLUMN label TO renamed", "ADD b INT");
+            for (String change : earlier) {
+                MigrationSpec spec = primary.planner.createSpec(
+                        "q" + earlier.indexOf(change), "shop", "ALTER TABLE items " + change, false);
+                primary.fixture.applyPayload(
+                        new MigrationEntry.Submit(spec, Controls.DEFAULT, Instant.EPOCH, null).encode());
+            }
+
+            SqlException refusal = catchThrowableOfType(
+                    SqlException.class, () -> primary.planner.checkQueuedStatement(primary.createSpec(clauses)));
+
+            assertThat(refusal == null).as("%s", refusal).isEqualTo(isAccepted);
         }
     }
 

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies the operator's controls, cancellation and the node's {@link Pacer} to the workers of one build. */
 public final class Throttle {
+    /** Starts the wait reason of a build that lacks disk space. */
+    public static final String LOW_DISK_SPACE = "low disk space";
     /** The longest that a worker runs between two checks of the controls. */
     private static final long SLICE_NANOS = MICROSECONDS.toNanos(1000);
 
@@ -186,7 +188,7 @@ public final class Throttle {
             return "paused";
         }
         if (isDiskSpaceLow) {
-            return "low disk space; the build continues when space is free";
+            return LOW_DISK_SPACE + "; the build continues when space is free";
         }
         if (controls.maxRowsPerSecond() > 0) {
             return "max_rows_per_second(" + controls.maxRowsPerSecond() + ")";
