@@ -225,6 +225,13 @@ public final class Transaction {
         return view;
     }
 
+    /** Like {@link #getSnapshot}, but opens none. A condition that no row of {@code table} can meet may hold in an older snapshot. */
+    public void checkSnapshotLayout(TableLayout table) {
+        if (snapshot != null) {
+            checkLayout(table);
+        }
+    }
+
     /** Throws error 1412, which fails only the statement, if {@code table} was created after the snapshot. */
     public void checkSearchable(TableLayout table) {
         if (isCreatedAfterSnapshot(table)) {

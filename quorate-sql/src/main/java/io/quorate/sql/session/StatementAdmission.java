@@ -154,7 +154,7 @@ final class StatementAdmission {
             } else {
                 // As in MySQL, even a query that reads no row waits for a WRITE lock and begins the transaction.
                 execution.awaitAccess(use.getTableId(), TableAccess.PLAIN_READ);
-                execution.getTransaction();
+                execution.getTransaction().checkSnapshotLayout(use.table());
             }
         }
         // As in MySQL, a query of one table that can match no row opens no snapshot, and a statement that waits for
