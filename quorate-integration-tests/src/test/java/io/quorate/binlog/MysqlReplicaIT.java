@@ -143,6 +143,32 @@ class MysqlReplicaIT {
         assertThat(replica.readStatus("Last_IO_Error")).contains("1236", "adds an AUTO_INCREMENT column to shop.u");
     }
 
+    @Test
+    void followsAValidationAndAChangeThatOvertakesARewrite() throws Exception {
+        replica.startAfterGtids(getRouter().readAddress(), readPosition().gtids());
+        CLUSTER.executeSql(
+                "g1",
+                "CREATE DATABASE shop",
+                "USE shop",
+                "CREATE TABLE t (id INT PRIMARY KEY, price DECIMAL(8,2))",
+                "INSERT INTO t VALUES (1, 1.5), (2, 2.5), (3, 3.5)",
+                "ALTER TABLE t ADD stock BIGINT DEFAULT 300",
+                "ALTER TABLE t MODIFY stock SMALLINT NOT NULL, ADD CHECK (id > 0)");
+        String rewrite = "ALTER TABLE t MODIFY price DECIMAL(12,4), ADD priority INT DEFAULT 3";
+        CLUSTER.runCommand(
+                        "migration", "start", rewrite, "--database=shop", "--id=slow", "--postpone-cut-over", "--wait")
+                .assertExitCode(0);
+
+        CLUSTER.executeSql(
+                "g1",
+                "ALTER TABLE shop.t ADD seen DATETIME(6) DEFAULT NOW(6)",
+                "UPDATE shop.t SET seen = NULL WHERE id = 1");
+        CLUSTER.runCommand("migration", "complete", "slow", "--wait").assertExitCode(0);
+        CLUSTER.executeSql("g1", "UPDATE shop.t SET priority = id WHERE id < 3");
+
+        replica.assertSameTables("shop");
+    }
+
     private static void loadScript(Path script) {
         ClientProgram.findMysqlProgram("mysql")
                 .runSuccessfully(

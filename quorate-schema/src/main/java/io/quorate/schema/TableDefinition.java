@@ -144,6 +144,19 @@ public record TableDefinition(
                 id, database, name, newColumns, indexes, newNextColumnId, collation, comment, checks, foreignKeys);
     }
 
+    /** {@code newNextColumnId} must exceed the id of every column. */
+    public TableDefinition withNextColumnId(int newNextColumnId) {
+        return new TableDefinition(
+                id, database, name, columns, indexes, newNextColumnId, collation, comment, checks, foreignKeys);
+    }
+
+    /** Returns the layout before the columns with an id of {@code firstId} or more were added. Nothing may refer to them. */
+    public TableDefinition omitColumnsFrom(int firstId) {
+        return withColumns(
+                        columns.stream().filter(column -> column.id() < firstId).toList())
+                .withNextColumnId(firstId);
+    }
+
     public TableDefinition withChecks(List<CheckConstraint> newChecks) {
         return new TableDefinition(
                 id, database, name, columns, indexes, nextColumnId, collation, comment, newChecks, foreignKeys);

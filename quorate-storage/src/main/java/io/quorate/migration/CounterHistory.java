@@ -22,12 +22,12 @@ public final class CounterHistory {
         return readUsedIds(store, migrations, tableId).planCounter(plan, isRevert, store.getNextAutoIncrement(tableId));
     }
 
-    /** Records the cut-over of {@code plan}, which belongs to the first migration in its table's queue. */
-    static void recordCutOver(Store store, Migrations migrations, MigrationPlan plan, long formerCounter) {
+    /** Records the cut-over of {@code plan}, which belongs to the migration {@code spec}. */
+    static void recordCutOver(
+            Store store, Migrations migrations, MigrationSpec spec, MigrationPlan plan, long formerCounter) {
         long tableId = plan.source().id();
         Applier applier = store.getApplier();
         Batch batch = applier.getBatch();
-        MigrationSpec spec = migrations.findQueueHead(tableId).orElseThrow().spec();
         if (!applier.getGroupVersion().isAtLeast(GroupVersion.V4)) {
             if (UsedIds.replacesCounter(plan)) {
                 ByteWriter record = new ByteWriter();

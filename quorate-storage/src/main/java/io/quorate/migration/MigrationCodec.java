@@ -5,6 +5,7 @@ import io.quorate.base.ByteWriter;
 import io.quorate.base.ErrorCode;
 import io.quorate.schema.DefinitionCodec;
 import io.quorate.schema.ForeignKeyMode;
+import io.quorate.schema.TableDefinition;
 import io.quorate.store.payload.StoreException;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -188,17 +189,21 @@ final class MigrationCodec {
         if (extended) {
             writer.writeList(plan.rules().stream().map(Enum::name).sorted().toList(), writer::writeString);
         }
+        if (plan.hasRule(MigrationPlan.Rule.OVERTAKEN)) {
+            writer.writeVarInt(plan.firstLaterColumnId());
+        }
     }
 
     static MigrationPlan readPlan(ByteReader reader, boolean extended) {
-        return new MigrationPlan(
-                reader.readVarLong(),
-                DefinitionCodec.readTable(reader),
-                DefinitionCodec.readTable(reader),
-                reader.readVarLong(),
-                extended
-                        ? Set.copyOf(reader.readList(() -> MigrationPlan.Rule.valueOf(reader.readString())))
-                        : Set.of());
+        long layoutVersion = reader.readVarLong();
+        TableDefinition source = DefinitionCodec.readTable(reader);
+        TableDefinition target = DefinitionCodec.readTable(reader);
+        long autoIncrement = reader.readVarLong();
+        Set<MigrationPlan.Rule> rules = extended
+                ? Set.copyOf(reader.readList(() -> MigrationPlan.Rule.valueOf(reader.readString())))
+                : Set.of();
+        int firstLaterColumnId = rules.contains(MigrationPlan.Rule.OVERTAKEN) ? reader.readVarInt() : 0;
+        return new MigrationPlan(layoutVersion, source, target, autoIncrement, rules, firstLaterColumnId);
     }
 
     static void writeTime(Instant time, ByteWriter writer) {

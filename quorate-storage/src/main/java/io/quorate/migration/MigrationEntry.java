@@ -2,6 +2,7 @@ package io.quorate.migration;
 
 import io.quorate.base.ByteReader;
 import io.quorate.base.ErrorCode;
+import io.quorate.schema.TableDefinition;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -21,6 +22,17 @@ public sealed interface MigrationEntry {
         @Override
         public boolean includesCutOver() {
             return plan != null && plan.getMethod() == MigrationPlan.Method.METADATA && controls.allowsCutOver();
+        }
+    }
+
+    /**
+     * Completes a metadata-only {@code submission} before the table's only unfinished migration, whose build {@code
+     * buildId} then cuts over to {@code laterTarget}. If that state has changed, it is a plain submission. Needs group version 4.
+     */
+    record Overtake(Submit submission, long buildId, TableDefinition laterTarget) implements MigrationEntry {
+        @Override
+        public boolean includesCutOver() {
+            return true;
         }
     }
 
@@ -95,6 +107,7 @@ public sealed interface MigrationEntry {
     default Optional<MigrationPlan> findPlan() {
         return switch (this) {
             case Submit submit -> Optional.ofNullable(submit.plan());
+            case Overtake overtake -> overtake.submission().findPlan();
             case Prepare prepare -> Optional.of(prepare.plan());
             case Start start -> Optional.of(start.plan());
             case Fenced fenced -> fenced.entry().findPlan();

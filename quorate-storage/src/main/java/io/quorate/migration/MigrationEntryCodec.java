@@ -19,6 +19,7 @@ import io.quorate.migration.MigrationEntry.Retry;
 import io.quorate.migration.MigrationEntry.Rollback;
 import io.quorate.migration.MigrationEntry.Start;
 import io.quorate.migration.MigrationEntry.Submit;
+import io.quorate.schema.DefinitionCodec;
 import io.quorate.store.payload.PayloadKind;
 import io.quorate.store.payload.StoreException;
 
@@ -39,6 +40,7 @@ final class MigrationEntryCodec {
     private static final int REQUEUE = 20;
     private static final int FENCE = 11;
     private static final int FENCED = 12;
+    private static final int OVERTAKE = 13;
 
     private MigrationEntryCodec() {}
 
@@ -58,6 +60,12 @@ final class MigrationEntryCodec {
         }
         switch (entry) {
             case Submit submit -> writeSubmit(submit, extended, writer);
+            case MigrationEntry.Overtake overtake -> {
+                writer.writeByte(OVERTAKE);
+                writeEntry(overtake.submission(), writer);
+                writer.writeVarLong(overtake.buildId());
+                DefinitionCodec.writeTable(overtake.laterTarget(), writer);
+            }
             case MigrationEntry.Attach attach -> {
                 writeHeader(ATTACH, attach.id(), writer);
                 writer.writeString(attach.statementId());
@@ -150,6 +158,9 @@ final class MigrationEntryCodec {
                         body.readBoolean() ? readPlan(body, extended) : null);
             case NUMBERING_CHECKPOINT ->
                 new MigrationEntry.NumberingCheckpoint(body.readString(), body.readVarInt(), body.readSizedBytes());
+            case OVERTAKE ->
+                new MigrationEntry.Overtake(
+                        (Submit) decodeEntry(body), body.readVarLong(), DefinitionCodec.readTable(body));
             case PREPARE -> new Prepare(body.readString(), readPlan(body, extended));
             case START -> new Start(body.readString(), readPlan(body, extended));
             case REQUEUE -> new MigrationEntry.Requeue(body.readString(), body.readVarLong());

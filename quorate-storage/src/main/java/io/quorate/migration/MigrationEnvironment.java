@@ -35,7 +35,7 @@ public interface MigrationEnvironment {
      * Makes the target the table's definition, ends the build, and returns the new schema version. Throws
      * {@code SqlException}, on every node alike and without changes, if the catalog cannot hold the target.
      */
-    long cutOver(Stage.Running stage);
+    long cutOver(Migration migration, Stage.Running stage);
 
     void discardBuild(Stage.Running stage);
 }

@@ -22,9 +22,15 @@ import java.util.function.LongSupplier;
  * @param layoutVersion the layout version of {@code source}
  * @param target has the keyspace id of each source index that it reuses
  * @param autoIncrement the value to which the cut-over raises the table's counter, or 0
+ * @param firstLaterColumnId under {@link Rule#OVERTAKEN}, the id from which both layouts have columns that the build does not know
  */
 public record MigrationPlan(
-        long layoutVersion, TableDefinition source, TableDefinition target, long autoIncrement, Set<Rule> rules) {
+        long layoutVersion,
+        TableDefinition source,
+        TableDefinition target,
+        long autoIncrement,
+        Set<Rule> rules,
+        int firstLaterColumnId) {
     /** An input of the conversion or the cut-over. The log stores the name, from group version 2 on. */
     public enum Rule {
         /** A row does not fit if its conversion would change a value. */
@@ -38,7 +44,14 @@ public record MigrationPlan(
         /** Like {@link #LOSSLESS_CONVERSION}, and also if a dropped column lacks its initial value. No index is kept. From group version 4 on. */
         LOSSLESS_DROP,
         /** The target keeps the source's rows, each of which must fit it. From group version 4 on. */
-        VALIDATE_ROWS
+        VALIDATE_ROWS,
+        /** Both layouts include changes that were made since the start. From group version 4 on. */
+        OVERTAKEN
+    }
+
+    public MigrationPlan(
+            long layoutVersion, TableDefinition source, TableDefinition target, long autoIncrement, Set<Rule> rules) {
+        this(layoutVersion, source, target, autoIncrement, rules, 0);
     }
 
     public MigrationPlan(long layoutVersion, TableDefinition source, TableDefinition target, long autoIncrement) {
@@ -62,7 +75,16 @@ public record MigrationPlan(
     public MigrationPlan withRule(Rule rule) {
         Set<Rule> extended = EnumSet.of(rule);
         extended.addAll(rules);
-        return new MigrationPlan(layoutVersion, source, target, autoIncrement, Set.copyOf(extended));
+        return new MigrationPlan(
+                layoutVersion, source, target, autoIncrement, Set.copyOf(extended), firstLaterColumnId);
+    }
+
+    /** Returns this running plan after another change has made {@code newSource} the table's layout. */
+    MigrationPlan includeOvertaking(long newLayoutVersion, TableDefinition newSource, TableDefinition newTarget) {
+        int firstId =
+                hasRule(Rule.OVERTAKEN) ? firstLaterColumnId : Math.max(source.nextColumnId(), target.nextColumnId());
+        return new MigrationPlan(newLayoutVersion, newSource, newTarget, autoIncrement, rules, firstId)
+                .withRule(Rule.OVERTAKEN);
     }
 
     /** Returns the rules on which all nodes agree for a build that is opened at {@code groupVersion}. */
@@ -124,10 +146,20 @@ public record MigrationPlan(
         return !listBuiltIndexes().isEmpty();
     }
 
-    /** Returns the inputs of the build {@code buildId}. */
+    /** Returns the inputs of the build {@code buildId}. They convert each row to the same bytes before and after an overtaking. */
     ShadowPlan createShadowPlan(long buildId, ZoneId zone, ConversionVersion conversionVersion) {
         return new ShadowPlan(
-                buildId, source, target, zone, selectValueCheck(), conversionVersion, hasRule(Rule.VALIDATE_ROWS));
+                buildId,
+                omitLaterColumns(source),
+                omitLaterColumns(target),
+                zone,
+                selectValueCheck(),
+                conversionVersion,
+                hasRule(Rule.VALIDATE_ROWS));
+    }
+
+    private TableDefinition omitLaterColumns(TableDefinition layout) {
+        return hasRule(Rule.OVERTAKEN) ? layout.omitColumnsFrom(firstLaterColumnId) : layout;
     }
 
     /** Returns whether every row must have a value in the source's {@link RowNumberColumn} before the build starts. */

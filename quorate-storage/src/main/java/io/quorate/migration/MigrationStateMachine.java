@@ -1,5 +1,7 @@
 package io.quorate.migration;
 
+import static java.util.Objects.requireNonNull;
+
 import io.quorate.base.ErrorCode;
 import io.quorate.base.SqlException;
 import io.quorate.migration.MigrationEntry.Control;
@@ -42,6 +44,7 @@ public final class MigrationStateMachine {
     public ApplyResult applyEntry(long index, MigrationEntry entry) {
         switch (entry) {
             case Submit submit -> applySubmit(index, submit);
+            case MigrationEntry.Overtake overtake -> applyOvertake(index, overtake);
             case Prepare prepare -> applyPrepare(index, prepare);
             case MigrationEntry.NumberingCheckpoint checkpoint -> applyNumberingCheckpoint(checkpoint);
             case Start start -> startMigration(index, getStartableMigration(start.id(), start.plan()), start.plan());
@@ -86,6 +89,34 @@ public final class MigrationStateMachine {
             startMigration(index, migration, submit.plan());
             if (submit.includesCutOver()) {
                 applyCutOver(index, new CutOver(spec.id(), index, submit.time(), List.of()));
+            }
+        }
+    }
+
+    private void applyOvertake(long index, MigrationEntry.Overtake overtake) {
+        Submit submit = overtake.submission();
+        MigrationPlan plan = requireNonNull(submit.plan());
+        long tableId = submit.spec().tableId();
+        List<Migration> queue = migrations.listQueue(tableId);
+        boolean isCurrent = queue.size() == 1
+                && migrations.findById(submit.spec().id()).isEmpty()
+                && plan.layoutVersion() == environment.getLayoutVersion(tableId);
+
+        applySubmit(index, submit);
+        if (isCurrent
+                && queue.getFirst().stage() instanceof Stage.Running running
+                && running.buildId() == overtake.buildId()) {
+            String id = submit.spec().id();
+            completeMigration(
+                    index,
+                    getMigration("cut over", id),
+                    new Stage.Running(index, plan),
+                    new CutOver(id, index, submit.time(), List.of()));
+            if (getMigration("cut over", id).stage() instanceof Stage.Completed) {
+                MigrationPlan amended = running.plan()
+                        .includeOvertaking(
+                                environment.getLayoutVersion(tableId), plan.target(), overtake.laterTarget());
+                saveMigration(queue.getFirst().withStage(new Stage.Running(running.buildId(), amended)));
             }
         }
     }
@@ -137,8 +168,8 @@ public final class MigrationStateMachine {
     }
 
     private void applyPrepare(long index, Prepare prepare) {
-        getStartableMigration(prepare.id(), prepare.plan());
-        environment.cutOver(new Stage.Running(index, prepare.plan()));
+        environment.cutOver(
+                getStartableMigration(prepare.id(), prepare.plan()), new Stage.Running(index, prepare.plan()));
     }
 
     private void applyNumberingCheckpoint(MigrationEntry.NumberingCheckpoint checkpoint) {
@@ -222,14 +253,18 @@ public final class MigrationStateMachine {
         if (running.plan().buildsKeyspaces() && !environment.prepareCutOver(running, index)) {
             return ApplyResult.BLOCKED;
         }
+        completeMigration(index, migration, running, cutOver);
+        return ApplyResult.APPLIED;
+    }
+
+    private void completeMigration(long index, Migration migration, Stage.Running running, CutOver cutOver) {
         try {
-            long schemaVersion = environment.cutOver(running);
+            long schemaVersion = environment.cutOver(migration, running);
             saveMigration(migration.withStage(new Stage.Completed(
                     index, cutOver.time(), running, schemaVersion, cutOver.leftOutNodes(), cutOver.copiedRowCount())));
         } catch (SqlException e) {
             rollBackMigration(migration, new Stage.RolledBack(index, cutOver.time(), e.getCode(), e.getMessage()));
         }
-        return ApplyResult.APPLIED;
     }
 
     private void applyRollback(long index, Rollback rollback) {

@@ -192,45 +192,31 @@ public final class StoredMigrations implements EntryHandler, MigrationEnvironmen
     }
 
     @Override
-    public long cutOver(Stage.Running stage) {
+    public long cutOver(Migration migration, Stage.Running stage) {
         MigrationPlan plan = stage.plan();
-        checkChildren(plan);
+        checkChildren(plan, migration.spec().foreignKeyMode() != ForeignKeyMode.UNCHECKED);
         long formerCounter = store.getNextAutoIncrement(plan.source().id());
         long autoIncrement = stagesWrites ? plan.autoIncrement() : AutoIncrementStart.computeValue(store, plan);
         if (stagesWrites) {
             applier.replaceTableAndStageWrites(plan.target(), autoIncrement);
-            LeftOutTable.saveMigration(
-                    stateMachine
-                            .getMigrations()
-                            .findQueueHead(plan.source().id())
-                            .orElseThrow(),
-                    applier.getBatch());
+            LeftOutTable.saveMigration(migration, applier.getBatch());
             builds.completeLeftOutTable(stage);
         } else {
             applier.replaceTable(plan.target(), autoIncrement);
             builds.finishBuild(stage, applier.getBatch());
         }
-        stateMachine
-                .getMigrations()
-                .findQueueHead(plan.source().id())
-                .ifPresent(migration -> applier.recordCutOver(
-                        new CatalogTransition.CutOver(migration.spec().zone(), plan.autoIncrement())));
+        applier.recordCutOver(new CatalogTransition.CutOver(migration.spec().zone(), plan.autoIncrement()));
         if (plan.hasRule(MigrationPlan.Rule.RESET_AUTO_INCREMENT)) {
             applier.resetAutoIncrement(plan.target().id(), autoIncrement);
         }
         if (getGroupVersion().isAtLeast(GroupVersion.V3)) {
-            CounterHistory.recordCutOver(store, stateMachine.getMigrations(), plan, formerCounter);
+            CounterHistory.recordCutOver(store, stateMachine.getMigrations(), migration.spec(), plan, formerCounter);
         }
         return applier.getCatalog().getSchemaVersion();
     }
 
     /** Throws {@code SqlException} if {@code plan} would leave orphans in a table that has referenced its source since the start. */
-    private void checkChildren(MigrationPlan plan) {
-        boolean checksValues = stateMachine
-                .getMigrations()
-                .findQueueHead(plan.source().id())
-                .filter(migration -> migration.spec().foreignKeyMode() != ForeignKeyMode.UNCHECKED)
-                .isPresent();
+    private void checkChildren(MigrationPlan plan, boolean checksValues) {
         for (ForeignKeyLink link : applier.getCatalog().listLinksTo(plan.source())) {
             if (!link.isSelfReference()) {
                 link.checkReferencedColumnsKept(plan.target());

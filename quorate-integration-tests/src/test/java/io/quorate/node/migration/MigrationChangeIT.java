@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.quorate.cluster.admin.migration.GroupMigration.State;
+import io.quorate.cluster.admin.migration.MigrationApi;
 import io.quorate.log.LogSettings;
 import io.quorate.testing.ClusterFixture;
 import java.sql.Connection;
@@ -107,6 +108,51 @@ class MigrationChangeIT {
         table.runControl("revert", "--no-postpone-cut-over", "--wait").assertExitCode(0);
         table.executeSql("ALTER TABLE expected MODIFY quantity INT, MODIFY code VARCHAR(20) NOT NULL");
         table.assertEqualsExpected();
+    }
+
+    @Test
+    void keepsOvertakingChangesThroughAFailoverACutOverARevertAndARollback() throws SQLException {
+        String change = "MODIFY price DECIMAL(14,4) NOT NULL, ADD priority INT NOT NULL DEFAULT 3, ADD KEY (priority)";
+        MigratingTable table = new MigratingTable(CLUSTER, change);
+        table.startMigration(change, "--postpone-cut-over");
+        table.waitUntilAllNodesAreReady();
+
+        table.executeOnBothTables(
+                "ALTER TABLE items ADD color VARCHAR(8) DEFAULT 'red'",
+                "UPDATE items SET color = code WHERE id % 3 = 0");
+        table.runControl("pause").assertExitCode(0);
+        table.failOver();
+        table.executeOnBothTables(
+                "ALTER TABLE items ADD weight INT FIRST, ALTER note SET DEFAULT 'tea'",
+                "UPDATE items SET weight = id WHERE id % 5 = 0");
+        table.writeRandomRows();
+        table.runControl("resume").assertExitCode(0);
+        table.runControl("complete", "--wait").assertExitCode(0);
+        table.writeRandomRows();
+        table.assertEqualsExpected();
+
+        String revertId = MigrationApi.getRevertId(table.getId());
+        table.runControl("revert").assertExitCode(0);
+        table.waitForState(revertId, State.READY);
+        table.executeOnBothTables(
+                "ALTER TABLE items ADD size INT DEFAULT 1", "UPDATE items SET size = id WHERE id % 7 = 0");
+        CLUSTER.runCommand("migration", "complete", revertId, "--wait").assertExitCode(0);
+        table.executeSql("ALTER TABLE expected MODIFY price DECIMAL(8,2) NOT NULL, DROP priority");
+        table.assertEqualsExpected();
+
+        table.runStart(change, "--id=cancelled", "--postpone-cut-over").assertExitCode(0);
+        table.waitForState("cancelled", State.READY);
+        table.executeOnBothTables(
+                "ALTER TABLE items ADD age INT DEFAULT 2", "UPDATE items SET age = id WHERE id % 2 = 0");
+        CLUSTER.runCommand("migration", "cancel", "cancelled").assertExitCode(0);
+        table.executeOnBothTables("ALTER TABLE items ADD priority INT NOT NULL DEFAULT 3");
+        table.assertEqualsExpected();
+        CLUSTER.getConfig()
+                .getGroup(GROUP)
+                .nodes()
+                .forEach(node -> assertThat(CLUSTER.getProcess(node.id()).getLogFile())
+                        .content()
+                        .doesNotContain("the build is invalid"));
     }
 
     @Test

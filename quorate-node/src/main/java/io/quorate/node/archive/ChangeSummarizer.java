@@ -93,6 +93,8 @@ final class ChangeSummarizer {
     private static void describeMigration(MigrationEntry entry, BiConsumer<String, String> listener) {
         if (entry instanceof MigrationEntry.Fenced(String _, long _, MigrationEntry fenced)) {
             describeMigration(fenced, listener);
+        } else if (entry instanceof MigrationEntry.Overtake overtake) {
+            describeMigration(overtake.submission(), listener);
         } else if (entry instanceof MigrationEntry.Submit submit) {
             MigrationSpec spec = submit.spec();
             String statement = spec.statement();

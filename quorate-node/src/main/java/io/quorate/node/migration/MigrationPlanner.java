@@ -5,10 +5,12 @@ import io.quorate.base.SqlException;
 import io.quorate.cluster.admin.migration.MigrationApi;
 import io.quorate.importer.ImportHost;
 import io.quorate.migration.BuildEstimate;
+import io.quorate.migration.Controls;
 import io.quorate.migration.CounterHistory;
 import io.quorate.migration.DataLossPolicy;
 import io.quorate.migration.LocalBuilds;
 import io.quorate.migration.Migration;
+import io.quorate.migration.MigrationEntry;
 import io.quorate.migration.MigrationPlan;
 import io.quorate.migration.MigrationSpec;
 import io.quorate.migration.Migrations;
@@ -28,6 +30,7 @@ import io.quorate.sql.ddl.AlterTable;
 import io.quorate.sql.ddl.CheckNames;
 import io.quorate.sql.ddl.DdlParser;
 import io.quorate.sql.ddl.ForeignKeyRules;
+import io.quorate.sql.ddl.Overtaking;
 import io.quorate.store.Cursor;
 import io.quorate.store.GroupVersion;
 import io.quorate.store.ReadView;
@@ -91,6 +94,35 @@ final class MigrationPlanner {
             throw new SqlException(ErrorCode.DISK_FULL, "cannot start migration " + spec.id() + ": " + shortage);
         });
         return plan;
+    }
+
+    /** Returns the entry that completes {@code spec} before the running migration of its table, if that is possible. */
+    Optional<MigrationEntry> findOvertaking(MigrationSpec spec, Controls controls, Instant time) {
+        List<Migration> queue = migrations.get().listQueue(spec.tableId());
+        if (!store.getGroupVersion().isAtLeast(GroupVersion.V4)
+                || spec.revertedId() != null
+                || isImportMigration(spec)
+                || !controls.allowsCutOver()
+                || queue.size() != 1
+                || !(queue.getFirst().stage() instanceof Stage.Running(long buildId, MigrationPlan running))
+                || !running.hasRule(MigrationPlan.Rule.VERSION_3_CONVERSION)
+                // That validation follows the log in one layout.
+                || queue.getFirst().validatesForeignKeys()) {
+            return Optional.empty();
+        }
+
+        AlterTable alter = DdlParser.parseAlterTable(spec.statement(), spec.defaultDatabase());
+        ConversionVersion expressionVersion = store.getGroupVersion().getExpressionVersion();
+        return Overtaking.planOvertaking(
+                        new TableChange(running.source(), running.target()),
+                        layout -> alter.planChange(layout, time, spec.zone(), expressionVersion))
+                .map(overtaking -> {
+                    MigrationPlan plan = new MigrationPlan(
+                                    running.layoutVersion(), running.source(), overtaking.source(), 0)
+                            .withRule(MigrationPlan.Rule.VERSION_3_CONVERSION);
+                    return new MigrationEntry.Overtake(
+                            new MigrationEntry.Submit(spec, controls, time, plan), buildId, overtaking.target());
+                });
     }
 
     /** See {@link QueuedStatementCheck}. */

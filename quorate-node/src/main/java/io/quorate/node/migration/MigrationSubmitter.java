@@ -95,11 +95,14 @@ final class MigrationSubmitter {
                 || plan.usesRowNumbers()
                 || planner.isAwaitingCatchUp(plan)
                 || planner.involvesOtherTables(spec, plan);
-        MigrationEntry.Submit entry = new MigrationEntry.Submit(spec, controls, now, isQueued ? null : plan);
+        MigrationEntry submission = new MigrationEntry.Submit(spec, controls, now, isQueued ? null : plan);
+        MigrationEntry entry =
+                plan == null ? planner.findOvertaking(spec, controls, now).orElse(submission) : submission;
         byte[] payload = fence.apply(entry).encode();
-        if (plan == null || !entry.includesCutOver()) {
+        if (!entry.includesCutOver()) {
             return committer.commitPayload(epoch, payload);
         }
+        MigrationPlan heldPlan = entry.findPlan().orElseThrow();
         // A table lock can delay the hold without limit. The migration then waits in the queue, where it can be
         // cancelled.
         byte[] queuedPayload = fence.apply(new MigrationEntry.Submit(spec, controls, now, null))
@@ -107,9 +110,9 @@ final class MigrationSubmitter {
         CompletableFuture<Boolean> isHeld = new CompletableFuture<>();
         return committer
                 .runCutOver(
-                        plan,
+                        heldPlan,
                         drained -> new HoldLimit()
-                                .limitWait(drained.thenApply(_ -> !planner.involvesOtherTables(spec, plan)))
+                                .limitWait(drained.thenApply(_ -> !planner.involvesOtherTables(spec, heldPlan)))
                                 .thenCompose(held -> {
                                     isHeld.complete(held);
                                     return held ? committer.commitPayload(epoch, payload) : Futures.COMPLETED;

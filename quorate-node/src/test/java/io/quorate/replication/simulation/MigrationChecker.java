@@ -57,6 +57,11 @@ final class MigrationChecker {
 
     void checkCutOver(Stage.Running stage, SimulatedBuild build, TableLayout layout) {
         long buildId = stage.buildId();
+        require(stage.plan().layoutVersion() == layout.version(), "P4: a cut-over undoes an overtaking change", stage);
+        if (stage.plan().getMethod() == MigrationPlan.Method.METADATA) {
+            checkOutcome(buildId, "overtaking changes");
+            return;
+        }
         if (stage.plan().getMethod() == MigrationPlan.Method.REWRITE) {
             require(build.isComplete(buildId), "P4: a node cuts over to an incomplete shadow table", build);
         } else if (!build.isComplete(buildId)) {

@@ -5,6 +5,7 @@ import io.quorate.migration.Migration;
 import io.quorate.migration.MigrationEntry;
 import io.quorate.migration.MigrationPlan;
 import io.quorate.migration.MigrationSpec;
+import io.quorate.migration.Stage;
 import io.quorate.schema.TableDefinition;
 import io.quorate.store.StoreFixture;
 import java.time.Instant;
@@ -18,6 +19,7 @@ final class MigrationOperator {
     /** The other migrations are rewrites. */
     private static final String VALIDATION_ID = "m2";
 
+    private static final String OVERTAKING_ID = "overtaking";
     private static final TableDefinition SOURCE = StoreFixture.ITEMS.assignKeyspaceIds(() -> 0);
 
     private final SimulatedGroup group;
@@ -35,7 +37,27 @@ final class MigrationOperator {
     }
 
     static void submitMigration(NodeProcess primary, String id, boolean waitsOnConflict, Controls controls) {
-        MigrationSpec spec = new MigrationSpec(
+        MigrationPlan plan = createPlan(id, primary.store.getTables().layout());
+        primary.clients.submitWrite(
+                new MigrationEntry.Submit(createSpec(id, waitsOnConflict), controls, Instant.EPOCH, plan).encode());
+    }
+
+    /** The entry is outdated, and so is only queued, if the build has ended or another migration is waiting. */
+    private static void overtakeMigration(NodeProcess primary, TableLayout layout) {
+        MigrationEntry.Submit submission = new MigrationEntry.Submit(
+                createSpec(OVERTAKING_ID, false),
+                Controls.DEFAULT,
+                Instant.EPOCH,
+                new MigrationPlan(layout.version(), SOURCE, SOURCE, 0));
+        if (layout.findQueueHead() != null && layout.findQueueHead().stage() instanceof Stage.Running running) {
+            primary.clients.submitWrite(new MigrationEntry.Overtake(
+                            submission, running.buildId(), running.plan().target())
+                    .encode());
+        }
+    }
+
+    private static MigrationSpec createSpec(String id, boolean waitsOnConflict) {
+        return new MigrationSpec(
                 id,
                 SOURCE.id(),
                 SOURCE.database(),
@@ -45,8 +67,6 @@ final class MigrationOperator {
                 ZoneOffset.UTC,
                 null,
                 waitsOnConflict);
-        MigrationPlan plan = createPlan(id, primary.store.getTables().layout());
-        primary.clients.submitWrite(new MigrationEntry.Submit(spec, controls, Instant.EPOCH, plan).encode());
     }
 
     void sendRandomRequest(NodeProcess primary) {
@@ -63,6 +83,7 @@ final class MigrationOperator {
                 primary.clients.submitWrite(
                         new MigrationEntry.Retry(migration.getId(), migration.attempt(), Instant.EPOCH).encode());
             case 2, 3 -> sendControl(primary, migration, scheduler.drawElement(List.of(Controls.Action.values())));
+            case 5 -> overtakeMigration(primary, layout);
             case 4 -> group.submitWrite(primary.machine, WriteKind.ADD_CONFLICT);
             default -> group.submitWrite(primary.machine, WriteKind.FIX_CONFLICT);
         }

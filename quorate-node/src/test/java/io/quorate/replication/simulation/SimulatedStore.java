@@ -191,7 +191,7 @@ final class SimulatedStore implements MigrationEnvironment, SimulatedPipeline.Ap
     }
 
     @Override
-    public long cutOver(Stage.Running stage) {
+    public long cutOver(Migration migration, Stage.Running stage) {
         group.migrationChecker.checkCutOver(stage, machine.build, tables.layout());
         return ++layoutVersion;
     }

@@ -36,6 +36,7 @@ class SimulatorTest {
                         "transfer progress reports",
                         "cut-overs",
                         "cut-overs during a node's validation",
+                        "overtaking changes",
                         "migration rollbacks",
                         "nodes left out of a cut-over",
                         "replacements",

@@ -29,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Consecutive fields that stay valid are copied as one run of bytes. A changed field takes a {@link FieldConversion}
  * if one applies, and otherwise is decoded for {@link ColumnConversion}.
+ *
+ * <p>The fields of columns that were added after both layouts are kept, so that a build need not know of them.
  */
 public final class RowConverter {
     private sealed interface Step {}
@@ -99,6 +101,11 @@ public final class RowConverter {
     /** By column id, the offsets of the fields that {@code steps} have written for the last row, and then its end. */
     private final int[] targetOffsets;
 
+    private final int sourceFieldCount;
+
+    /** The lowest column id that neither layout has used. */
+    private final int firstLaterId;
+
     private final @Nullable RowCompletion completion;
     private final ZoneId zone;
     private final ConversionVersion version;
@@ -158,7 +165,9 @@ public final class RowConverter {
         this.zone = zone;
         this.version = version;
         this.changeHandler = changeHandler;
-        row = new ParsedRow(source, RowCodec.countFields(source.columns()));
+        sourceFieldCount = RowCodec.countFields(source.columns());
+        firstLaterId = Math.max(source.nextColumnId(), target.nextColumnId());
+        row = new ParsedRow(source, sourceFieldCount);
         RowExpressions expressions = RowExpressions.ofChange(source, target, version);
         completion = expressions.isEmpty()
                 ? null
@@ -252,6 +261,10 @@ public final class RowConverter {
             if (completion != null) {
                 completion.completeRow(row, output, initialLength);
             }
+            // A row that ends early is parsed from a copy.
+            if (row.getOffset(sourceFieldCount) < offset + length && row.getBytes() == bytes) {
+                copyLaterFields(offset + length, output);
+            }
         } catch (SqlException e) {
             output.truncate(initialLength);
             throw e;
@@ -269,6 +282,19 @@ public final class RowConverter {
             targetKeys.setRow(output.array(), targetOffsets);
         } else {
             targetKeys.setRow(output.array(), start, output.length() - start);
+        }
+    }
+
+    private void copyLaterFields(int rowEnd, ByteWriter output) {
+        int position = row.getOffset(sourceFieldCount);
+        for (int id = sourceFieldCount; id < firstLaterId && position < rowEnd; id++) {
+            position = Fields.skipField(row.getBytes(), position);
+        }
+        if (position < rowEnd) {
+            for (int id = targetOffsets.length - 1; id < firstLaterId; id++) {
+                output.writeByte(Fields.NULL);
+            }
+            output.writeBytes(row.getBytes(), position, rowEnd - position);
         }
     }
 

@@ -11,13 +11,16 @@ import io.quorate.migration.MigrationPlan;
 import io.quorate.migration.MigrationSpec;
 import io.quorate.migration.Stage;
 import io.quorate.platform.Threads;
+import io.quorate.schema.Column;
 import io.quorate.schema.ConversionVersion;
 import io.quorate.schema.DatabaseDefinition;
 import io.quorate.schema.TableChange;
 import io.quorate.schema.TableDefinition;
 import io.quorate.schema.codec.ValueCheck;
 import io.quorate.sql.ddl.AlterPlan;
+import io.quorate.sql.ddl.AlterTable;
 import io.quorate.sql.ddl.DdlParser;
+import io.quorate.sql.ddl.Overtaking;
 import io.quorate.store.ApplyResult;
 import io.quorate.store.GroupVersion;
 import io.quorate.store.catalog.CatalogChange;
@@ -56,6 +59,11 @@ class MigrationSequencePropertyTest {
     private boolean postponed;
     private boolean stagesWrites;
     private boolean prefersValidation;
+    private boolean overtakes;
+    private int overtakingCount;
+
+    /** The layouts of the last migration, with the changes that have overtaken it. */
+    private TableChange expectedChange;
 
     @AfterEach
     void closeNode() {
@@ -91,16 +99,30 @@ class MigrationSequencePropertyTest {
         runMigrations();
     }
 
+    @ParameterizedTest
+    @MethodSource("io.quorate.migration.shadow.ShadowBuilderPropertyTest#generateFewSeeds")
+    void matchesModelWhenInstantChangesOvertakeBuilds(long seed) {
+        random = new Random((seed << 24) * 0x9E3779B97F4A7C15L + seed);
+        createTable();
+        node.commitPayload(GroupVersion.V4.encodeEntry());
+        stagesWrites = seed % 2 == 0;
+        overtakes = true;
+        runMigrations();
+
+        assertThat(overtakingCount).isPositive();
+    }
+
     private void runMigrations() {
         RandomAlterations alterations = new RandomAlterations(random);
         for (int number = 0; number < MIGRATION_COUNT; number++) {
-            TableDefinition original = getTable();
             boolean completed = runMigration("m" + number, planRandomChange(alterations));
+            TableDefinition original = expectedChange.source();
             TableChange change = new TableChange(original, getTable());
             if (completed
                     && change.findDataLoss().isEmpty()
                     && random.nextInt(3) == 0
-                    && runMigration("revert" + number, createPlan(change.planInverse(), 0))) {
+                    && runMigration("revert" + number, createPlan(change.planInverse(), 0))
+                    && !node.getMigration(id).findPlan().orElseThrow().hasRule(MigrationPlan.Rule.OVERTAKEN)) {
                 assertThat(getTable().columns())
                         .usingRecursiveFieldByFieldElementComparatorIgnoringFields("initialValue")
                         .isEqualTo(original.columns());
@@ -129,8 +151,9 @@ class MigrationSequencePropertyTest {
             AlterPlan plan = DdlParser.parseAlterTable(alterations.generateStatement(getTable()), TestNode.DATABASE)
                     .planChange(getTable(), TIME, ZoneOffset.UTC);
             MigrationPlan planned = createPlan(plan.target(), plan.autoIncrement());
-            boolean isSkipped =
-                    prefersValidation && planned.getMethod() != MigrationPlan.Method.VALIDATE && random.nextInt(8) > 0;
+            boolean isSkipped = ((prefersValidation && planned.getMethod() != MigrationPlan.Method.VALIDATE)
+                            || (overtakes && !planned.buildsKeyspaces()))
+                    && random.nextInt(8) > 0;
             return isSkipped ? planRandomChange(alterations) : planned;
         } catch (SqlException invalidStatement) {
             assertThat(invalidStatement.getCode())
@@ -146,6 +169,7 @@ class MigrationSequencePropertyTest {
         TableDefinition source = plan.source();
         long minAutoIncrement = node.getStore().getNextAutoIncrement(source.id());
         id = migrationId;
+        expectedChange = new TableChange(source, plan.target());
         paused = false;
         postponed = random.nextBoolean();
         MigrationSpec spec = new MigrationSpec(
@@ -156,7 +180,8 @@ class MigrationSequencePropertyTest {
 
         assertThat(node.getMigration(id).stage())
                 .isInstanceOf(completed ? Stage.Completed.class : Stage.RolledBack.class);
-        assertThat(getTable().columns()).isEqualTo((completed ? plan.target() : source).columns());
+        assertThat(getTable().columns())
+                .isEqualTo((completed ? expectedChange.target() : expectedChange.source()).columns());
         writer.convertRows(getTable());
         runRandomSteps(false);
         node.runTasksUntil(
@@ -175,7 +200,7 @@ class MigrationSequencePropertyTest {
             }
             commitEntry(new MigrationEntry.Rollback(id, attempt, TIME, ErrorCode.QUERY_INTERRUPTED, "cancelled"));
             runRandomSteps(false);
-            if (random.nextInt(3) == 0) {
+            if (random.nextInt(3) == 0 || getLayoutVersion() != plan.layoutVersion()) {
                 return false;
             }
             commitEntry(new MigrationEntry.Retry(id, attempt, TIME));
@@ -186,6 +211,9 @@ class MigrationSequencePropertyTest {
 
     private void runRandomSteps(boolean isMigrating) {
         for (int remaining = random.nextInt(MAX_STEPS_PER_ATTEMPT); remaining > 0; remaining--) {
+            if (overtakes && isMigrating && random.nextInt(6) == 0) {
+                overtakeMigration();
+            }
             switch (random.nextInt(isMigrating ? 40 : 34)) {
                 case 0 -> node.crashAndRestart();
                 case 1 -> node.getStore().flush();
@@ -194,6 +222,51 @@ class MigrationSequencePropertyTest {
                 default -> writer.writeTransaction();
             }
         }
+    }
+
+    /** Half of the changes reach a build that has finished its scan. */
+    private void overtakeMigration() {
+        if (!paused && random.nextBoolean()) {
+            writer.deleteRows(writer.findConflictingRows(getStage().plan().target()));
+            node.runTasksUntil("the build is ready", () -> node.confirmReady(getStage()));
+        }
+        String name = "later" + overtakingCount;
+        List<Column> columns = getTable().declaredColumns();
+        String clause = random.nextInt(4) == 0
+                ? "ALTER %s SET DEFAULT 1"
+                        .formatted(columns.get(random.nextInt(columns.size())).name())
+                : "ADD %s INT %s DEFAULT %d %s"
+                        .formatted(
+                                name,
+                                random.nextBoolean() ? "NOT NULL" : "",
+                                ModelTable.ADDED_COLUMN_VALUE,
+                                random.nextBoolean() ? "FIRST" : "");
+        AlterTable alter = DdlParser.parseAlterTable("ALTER TABLE t " + clause, TestNode.DATABASE);
+        Stage.Running stage = getStage();
+
+        Overtaking.planOvertaking(
+                        new TableChange(stage.plan().source(), stage.plan().target()),
+                        layout -> alter.planChange(layout, TIME, ZoneOffset.UTC))
+                .ifPresent(overtaking -> {
+                    MigrationSpec spec = new MigrationSpec(
+                            name,
+                            getTable().id(),
+                            TestNode.DATABASE,
+                            "t",
+                            clause,
+                            TestNode.DATABASE,
+                            ZoneOffset.UTC,
+                            null,
+                            false);
+                    commitEntry(new MigrationEntry.Overtake(
+                            new MigrationEntry.Submit(spec, Controls.DEFAULT, TIME, createPlan(overtaking.source(), 0)),
+                            stage.buildId(),
+                            overtaking.target()));
+                    assertThat(node.getMigration(name).stage()).isInstanceOf(Stage.Completed.class);
+                    writer.addColumns(getTable());
+                    expectedChange = new TableChange(overtaking.source(), overtaking.target());
+                    overtakingCount++;
+                });
     }
 
     /** Half of the cut-overs reach the node before it is ready. The others follow writes to a ready shadow table. */
@@ -217,6 +290,7 @@ class MigrationSequencePropertyTest {
         }
         if (random.nextBoolean()) {
             node.runTasksUntil("the build is ready", () -> node.confirmReady(getStage()));
+            assertNotReadyWithConflicts();
             for (int remaining = random.nextInt(MAX_STEPS_PER_ATTEMPT); remaining > 0; remaining--) {
                 writer.writeTransaction();
                 assertNotReadyWithConflicts();
@@ -264,6 +338,8 @@ class MigrationSequencePropertyTest {
     }
 
     private void assertNotReadyWithConflicts() {
+        assertThat(node.getBuilds().listReports())
+                .allMatch(report -> report.progress().failure() == null);
         if (node.confirmReady(getStage())) {
             assertThat(writer.findConflictingRows(getStage().plan().target())).isEmpty();
         }
@@ -281,7 +357,7 @@ class MigrationSequencePropertyTest {
 
     private MigrationPlan createPlan(TableDefinition target, long autoIncrement) {
         MigrationPlan plan = new MigrationPlan(getLayoutVersion(), getTable(), target, autoIncrement);
-        return prefersValidation
+        return prefersValidation || overtakes
                 ? plan.findValidation().orElse(plan).withRule(MigrationPlan.Rule.VERSION_3_CONVERSION)
                 : plan;
     }

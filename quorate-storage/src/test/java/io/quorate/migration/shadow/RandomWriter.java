@@ -6,6 +6,7 @@ import io.quorate.schema.RowNumberColumn;
 import io.quorate.schema.TableDefinition;
 import io.quorate.schema.TypeKind;
 import io.quorate.store.payload.WriteEntryBuilder;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -29,6 +30,9 @@ final class RandomWriter {
     private final List<Map<Integer, String>> rows = new ArrayList<>();
     private final Set<List<String>> uniqueKeys = new HashSet<>();
     private final Predicate<Map<Integer, String>> rowFilter;
+    /** By their complete encoding, the rows that are stored without the columns of {@link #addColumns}. */
+    private final Map<ByteBuffer, byte[]> shortRows = new HashMap<>();
+
     private Map<Integer, String> lastDeletedRow;
     private ModelTable table;
     private WriteEntryBuilder transaction;
@@ -65,6 +69,19 @@ final class RandomWriter {
         uniqueKeys.clear();
         rows.forEach(row -> uniqueKeys.addAll(table.listUniqueKeys(row)));
         lastDeletedRow = null;
+        shortRows.clear();
+    }
+
+    /** Like {@link #convertRows}, but as on a primary, the first change of each row has its stored form as its before-image. */
+    void addColumns(TableDefinition definition) {
+        List<byte[]> storedRows = rows.stream()
+                .map(table::encodeRow)
+                .map(row -> shortRows.getOrDefault(ByteBuffer.wrap(row), row))
+                .toList();
+        convertRows(definition);
+        for (int index = 0; index < rows.size(); index++) {
+            shortRows.put(ByteBuffer.wrap(table.encodeRow(rows.get(index))), storedRows.get(index));
+        }
     }
 
     List<Map<Integer, String>> getRows() {
@@ -233,7 +250,8 @@ final class RandomWriter {
             transaction = new WriteEntryBuilder();
             transaction.startTable(table.definition().id(), layoutVersion.getAsLong(), 0);
         }
-        transaction.addRowChange(before, after);
+        byte[] shortRow = before == null ? null : shortRows.remove(ByteBuffer.wrap(before));
+        transaction.addRowChange(shortRow == null ? before : shortRow, after);
     }
 
     void commitChanges() {
