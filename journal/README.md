@@ -66,6 +66,8 @@ time; the [manual](../README.md#documentation) describes the present. [bugs/](bu
 ## Controlling migrations
 
 - [Migration control and the cut-over](migration-control.md)
+- [Validating rows in place of a copy](validation.md)
+- [Instant changes that overtake a build](overtaking.md)
 - [Which nodes build when](build-order.md)
 - [A left-out node that keeps applying](left-out-node.md)
 - [Reverts, notes, KILL and repeated ALTER TABLE statements](alter-statement-outcomes.md)
