@@ -20,14 +20,21 @@ import tools.jackson.databind.json.JsonMapper;
 class MonitoringIT {
     @RegisterExtension
     final ClusterFixture cluster =
-            new ClusterFixture(1).withNodesPerGroup(1).withRouters(1).withCoordinators(1);
+            new ClusterFixture(2).withNodesPerGroup(1).withRouters(1).withCoordinators(1);
 
     @Test
     void exportsEveryMetricOfTheAlertsAndTheDashboard() throws IOException, SQLException {
         MigratingTable table = new MigratingTable(cluster);
+        cluster.executeSql(
+                "g2",
+                "CREATE DATABASE " + table.getId(),
+                "CREATE TABLE " + table.getId() + ".items (id INT PRIMARY KEY)");
         table.startMigration("FORCE", "--groups=all", "--postpone-cut-over");
+        Polling.waitUntil(
+                "the rollout has reached " + GROUP,
+                () -> readAllMetrics().contains("quorate_migration_status{group=\"" + GROUP));
         table.waitForState(State.READY);
-        table.runStart("ADD KEY (price)", "--id=second").assertExitCode(0);
+        table.runStart("ADD KEY (price)", "--id=second", "--groups=" + GROUP).assertExitCode(0);
         List<String> expectedMetrics = MonitoringFiles.listUsedMetrics().stream()
                 .filter(name -> !name.startsWith(MonitoringFiles.IMPORT_PREFIX))
                 .toList();
