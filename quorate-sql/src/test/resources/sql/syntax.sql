@@ -61,7 +61,7 @@ SELECT id FROM t WHERE s = 'a' /* joined */ 'b' AND s = CONVERT('ab' USING 'utf8
 INSERT INTO t (id) VALUE (1) ON DUPLICATE KEY UPDATE s = VALUES(s), (7)
 --> error 1064
 INSERT INTO t (id) WITH w AS (SELECT 7) SELECT * FROM w
---> error 1235
+--> ok 1
 SET sql_mode = 'STRICT_TRANS_TABLES,NO_BACKSLASH_ESCAPES,IGNORE_SPACE'
 --> ok 0
 SELECT 'a\b' LIKE 'a\b', 'a%' LIKE 'a\%', 'a%' LIKE 'a\%' ESCAPE '\'
@@ -73,7 +73,7 @@ SELECT 'a' LIKE 'a' ESCAPE ''
 SHOW TABLES LIKE '\t'
 --> () [TEXT]
 SELECT COUNT (*) FROM t
---> (3) [INT]
+--> (4) [INT]
 SET sql_mode = DEFAULT
 --> ok 0
 SET NAMES latin1 COLLATE utf8mb4_bin

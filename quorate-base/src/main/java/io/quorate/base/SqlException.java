@@ -29,6 +29,12 @@ public class SqlException extends RuntimeException {
         return new SqlException(ErrorCode.UNKNOWN_DATABASE, "Unknown database '" + name + "'");
     }
 
+    public static SqlException nonUpdatableTable(String alias, String operation) {
+        return new SqlException(
+                ErrorCode.NON_UPDATABLE_TABLE,
+                "The target table %s of the %s is not updatable".formatted(alias, operation));
+    }
+
     public static SqlException duplicateAlias(String alias) {
         return new SqlException(ErrorCode.DUPLICATE_TABLE_ALIAS, "Not unique table/alias: '" + alias + "'");
     }

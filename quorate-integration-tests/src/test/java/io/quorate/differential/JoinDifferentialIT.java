@@ -17,6 +17,8 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 class JoinDifferentialIT {
     private static final int QUERY_COUNT = 120;
     private static final int WRITE_COUNT = 20;
+    private static final int JOIN_WRITE_COUNT = 10;
+    private static final int ANALYTIC_QUERY_COUNT = Integer.getInteger("differential.analyticQueryCount", 40);
 
     @RegisterExtension
     @Order(1)
@@ -63,9 +65,23 @@ class JoinDifferentialIT {
             String table = JoinGenerator.TABLES.get(random.nextInt(JoinGenerator.TABLES.size()));
             compareWrite(servers, generator.generateWrite(table), List.of(table), random, context);
         }
-        for (int index = 0; index < WRITE_COUNT; index++) {
-            String table = JoinGenerator.TABLES.get(random.nextInt(JoinGenerator.TABLES.size()));
-            compareWrite(servers, generator.generateJoinWrite(table), JoinGenerator.TABLES, random, context);
+        for (int index = 0; index < JOIN_WRITE_COUNT; index++) {
+            String write =
+                    generator.generateJoinWrite(JoinGenerator.TABLES.get(random.nextInt(JoinGenerator.TABLES.size())));
+            compareWrite(
+                    servers,
+                    write,
+                    JoinGenerator.TABLES.stream().filter(write::contains).toList(),
+                    random,
+                    context);
+        }
+
+        AnalyticGenerator analytics = new AnalyticGenerator(random);
+        for (int index = 0; index < ANALYTIC_QUERY_COUNT; index++) {
+            String query = analytics.generateQuery();
+            // The parameters of a select list, and a count in a window, have other types than literals in MySQL.
+            boolean prepared = random.nextBoolean() && (query.startsWith("WITH") || query.contains("LATERAL"));
+            assertThat(servers.compareRows(query, prepared, context)).as(query).isInstanceOf(Outcome.Rows.class);
         }
     }
 

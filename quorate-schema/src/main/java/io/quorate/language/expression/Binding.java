@@ -44,6 +44,8 @@ public final class Binding {
     private final IdentityHashMap<Node, Expression> sharedConditions = new IdentityHashMap<>(1);
 
     private int volatileCount;
+    private boolean erasesJsonType;
+    private boolean needsJsonTypes;
     private boolean guardsParameterCollation;
 
     public Binding(EvaluationContext context, boolean usesVersion2Types) {
@@ -119,6 +121,25 @@ public final class Binding {
     /** Returns the number of calls of {@link #markVolatile} so far. */
     public int getVolatileCount() {
         return volatileCount;
+    }
+
+    /** Records that a decimal, date or time becomes JSON. MySQL keeps its type, and the text of a document does not. */
+    public void recordErasedJsonType() {
+        erasesJsonType = true;
+        checkJsonTypes();
+    }
+
+    /** Records that the statement stores values, or compares or inspects JSON, for which those types matter. */
+    public void recordNeedForJsonTypes() {
+        needsJsonTypes = true;
+        checkJsonTypes();
+    }
+
+    private void checkJsonTypes() {
+        if (erasesJsonType && needsJsonTypes) {
+            throw SqlException.unsupported(
+                    "a DECIMAL, date or time as a JSON value in a write, or in a query that compares or inspects JSON; CAST it to DOUBLE or CHAR");
+        }
     }
 
     /** Records that MySQL treats {@code test} as a constant. */

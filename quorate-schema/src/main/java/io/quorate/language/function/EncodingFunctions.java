@@ -51,6 +51,7 @@ final class EncodingFunctions {
                         ColumnType.BIGINT,
                         arguments -> arguments.getString(0).chars().findFirst().orElse(0),
                         BYTES));
+        registry.define("ORD", 1, EncodingFunctions::bindCharacterCode);
         registry.define(
                 "HEX",
                 1,
@@ -203,5 +204,25 @@ final class EncodingFunctions {
                 ErrorCode.INCORRECT_FUNCTION_VALUE,
                 "Incorrect string value: '"
                         + ValueFormat.describeValue(arguments.values()[0], 0) + "' for function " + functionName);
+    }
+
+    /** Returns the bytes of the first character, in the argument's character set, as a number. */
+    private static Expression bindCharacterCode(FunctionCall call) {
+        ColumnType type = call.getArgument(0).type();
+        boolean isMultiByte =
+                Types.isStringLike(type) && type.collation().getCharacterSet().getMaxBytesPerCharacter() > 1;
+        return call.bindFunction(
+                ColumnType.BIGINT,
+                arguments -> {
+                    byte[] bytes = arguments.getBytes(0);
+                    long code = 0;
+                    for (int index = 0;
+                            index < bytes.length && (index == 0 || (isMultiByte && (bytes[index] & 0xC0) == 0x80));
+                            index++) {
+                        code = code << Byte.SIZE | Byte.toUnsignedLong(bytes[index]);
+                    }
+                    return code;
+                },
+                BYTES);
     }
 }

@@ -107,8 +107,13 @@ public final class ExpressionBinder {
             case Node.Call call -> bindCall(call);
             case Node.Default _, Node.AllColumns _ ->
                 throw SqlException.unsupported("* or DEFAULT in place of an expression");
-            case Node.ColumnName _, Node.Aggregate _, Node.ScalarSubquery _, Node.Exists _, Node.InSubquery _ ->
-                resolver.resolveNode(node, this);
+            case Node.ColumnName _,
+                    Node.Aggregate _,
+                    Node.ScalarSubquery _,
+                    Node.Exists _,
+                    Node.InSubquery _,
+                    Node.AnySubquery _,
+                    Node.WindowCall _ -> resolver.resolveNode(node, this);
         };
     }
 

@@ -28,6 +28,8 @@ final class FunctionRegistry {
         StringSearchFunctions.registerAll(this);
         EncodingFunctions.registerAll(this);
         JsonFunctions.registerAll(this);
+        JsonConstruction.registerAll(this);
+        DateParsing.registerAll(this);
         ClockFunctions.registerAll(this);
         TemporalFunctions.registerAll(this);
         Intervals.registerAll(this);
@@ -42,11 +44,15 @@ final class FunctionRegistry {
         }
         if (call.arguments().size() < definition.minArgumentCount()
                 || call.arguments().size() > definition.maxArgumentCount()) {
-            throw new SqlException(
-                    ErrorCode.INCORRECT_PARAMETER_COUNT,
-                    "Incorrect parameter count in the call to native function '" + call.name() + "'");
+            throw createArgumentCountError(call.name());
         }
         return definition;
+    }
+
+    static SqlException createArgumentCountError(String name) {
+        return new SqlException(
+                ErrorCode.INCORRECT_PARAMETER_COUNT,
+                "Incorrect parameter count in the call to native function '" + name + "'");
     }
 
     static Expression bindCall(FunctionCall call) {

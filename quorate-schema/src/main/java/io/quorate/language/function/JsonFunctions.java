@@ -76,7 +76,7 @@ final class JsonFunctions {
     }
 
     /** Returns the argument as an expression whose values are instances of {@link JsonPath}. */
-    private static Expression bindPath(Expression argument) {
+    static Expression bindPath(Expression argument) {
         return Conversions.toStringOf(argument, Collation.UTF8MB4_BIN)
                 .mapValue(ColumnType.BIGINT, (text, context) -> {
                     context.getStatementMemory()
@@ -110,11 +110,14 @@ final class JsonFunctions {
                 .toList();
     }
 
-    private static Expression bindDocument(FunctionCall call, int index) {
+    static Expression bindDocument(FunctionCall call, int index) {
         return JsonConversions.toDocument(call.getArgument(index), call.getName(), index + 1);
     }
 
     private static Expression bindDocumentFunction(FunctionCall call, ColumnType type, DocumentFunction function) {
+        if (call.getName().equals("JSON_TYPE") || call.getName().equals("JSON_CONTAINS")) {
+            call.binding().recordNeedForJsonTypes();
+        }
         Expression document = bindDocument(call, 0);
         return Expression.deriveFrom(call.arguments(), type, (row, context) -> {
             if (!(document.evaluate(row, context) instanceof Text text)) {
@@ -250,17 +253,21 @@ final class JsonFunctions {
             if (!(argument.evaluate(row, context) instanceof JsonPath path)) {
                 return null;
             }
-            if (path.canMatchSeveral()) {
-                throw new SqlException(
-                        ErrorCode.JSON_PATH_WILDCARD,
-                        "In " + call.getName()
-                                + ", path expressions may not contain the * and ** tokens or an array range.");
-            }
+            requireSingleMatch(path, call);
             return findMatches(document, call.getName().equals("JSON_KEYS") ? path.withoutWrapping() : path, context)
                     .stream()
                     .findFirst()
                     .orElse(null);
         };
+    }
+
+    static void requireSingleMatch(JsonPath path, FunctionCall call) {
+        if (path.canMatchSeveral()) {
+            throw new SqlException(
+                    ErrorCode.JSON_PATH_WILDCARD,
+                    "In " + call.getName()
+                            + ", path expressions may not contain the * and ** tokens or an array range.");
+        }
     }
 
     private static Expression bindKeys(FunctionCall call) {

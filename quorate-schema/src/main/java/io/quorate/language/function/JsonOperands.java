@@ -33,6 +33,7 @@ final class JsonOperands {
 
     /** Returns each operand as a {@link JsonValue}. A string becomes a JSON string, and is not parsed. */
     static Expression[] createKeys(FunctionCall call) {
+        call.binding().recordNeedForJsonTypes();
         return IntStream.range(0, call.arguments().size())
                 .mapToObj(index -> createKey(
                         call.getArgument(index),

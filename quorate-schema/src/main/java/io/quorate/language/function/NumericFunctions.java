@@ -13,6 +13,7 @@ import io.quorate.schema.TypeKind;
 import io.quorate.schema.value.Numbers;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.DoubleUnaryOperator;
 import java.util.function.LongBinaryOperator;
@@ -59,7 +60,44 @@ final class NumericFunctions {
                         arguments -> (long) Math.signum(arguments.getDouble(0)),
                         ArgumentType.DOUBLE));
         registerFloatingPointFunctions(registry);
+        registerTrigonometry(registry);
         registerBitOperators(registry);
+    }
+
+    private static void registerTrigonometry(FunctionRegistry registry) {
+        Map.<String, DoubleUnaryOperator>of(
+                        "SIN",
+                        Math::sin,
+                        "COS",
+                        Math::cos,
+                        "TAN",
+                        Math::tan,
+                        "COT",
+                        angle -> 1 / Math.tan(angle),
+                        "ASIN",
+                        Math::asin,
+                        "ACOS",
+                        Math::acos,
+                        "DEGREES",
+                        angle -> angle * (180 / Math.PI),
+                        "RADIANS",
+                        angle -> angle * (Math.PI / 180))
+                .forEach((name, function) -> registry.define(
+                        name,
+                        1,
+                        call -> bindDouble(call, arguments -> {
+                            double result = function.applyAsDouble(arguments.getDouble(0));
+                            return Double.isNaN(result) ? null : (Object) ResultLimits.checkFinite(result, name);
+                        })));
+        registry.define(
+                "ATAN,ATAN2",
+                1,
+                2,
+                call -> bindDouble(
+                        call,
+                        arguments -> arguments.getCount() == 1
+                                ? Math.atan(arguments.getDouble(0))
+                                : Math.atan2(arguments.getDouble(0), arguments.getDouble(1))));
     }
 
     private static void registerFloatingPointFunctions(FunctionRegistry registry) {

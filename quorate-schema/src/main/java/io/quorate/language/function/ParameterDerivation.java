@@ -270,6 +270,7 @@ public final class ParameterDerivation {
                 Role.INTEGER;
             case "ROUND", "TRUNCATE" -> index == 0 ? Role.DECIMAL : Role.INTEGER;
             case "SIGN", "POW", "POWER", "EXP", "SQRT", "LN", "LOG", "LOG10", "SLEEP" -> Role.DOUBLE;
+            case "SIN", "COS", "TAN", "COT", "ASIN", "ACOS", "ATAN", "ATAN2", "DEGREES", "RADIANS" -> Role.DOUBLE;
             case "FROM_UNIXTIME", "SEC_TO_TIME" -> index == 0 ? Role.DECIMAL : Role.STRING;
             case "CONV" -> index == 0 ? Role.DIGITS : Role.INTEGER;
             case "ELT" -> index == 0 ? Role.INTEGER : Role.STRING;

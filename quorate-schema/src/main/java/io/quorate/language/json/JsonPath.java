@@ -14,6 +14,7 @@ import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A path expression in MySQL's syntax. Immutable. */
 public final class JsonPath {
@@ -122,6 +123,50 @@ public final class JsonPath {
     /** Returns this path with indexes that select only from arrays. */
     public JsonPath withoutWrapping() {
         return new JsonPath(legs, false);
+    }
+
+    /** Returns this path without its last leg, or null for the root. */
+    public @Nullable JsonPath findParent() {
+        return legs.isEmpty() ? null : new JsonPath(legs.subList(0, legs.size() - 1), wrapsValues);
+    }
+
+    /**
+     * Returns {@code parent}, a match of {@link #findParent}, with {@code value} at the last leg, which matches nothing
+     * yet. A null {@code value} removes the match of that leg instead. The path must match at most one value.
+     */
+    public Text changeParent(JsonValue parent, @Nullable Text value) {
+        JsonContainer changed = new JsonContainer(legs.getLast() instanceof Member);
+        if (legs.getLast() instanceof Member(JsonValue key)) {
+            if (parent.getKind() != JsonValue.Kind.OBJECT) {
+                return parent.toText();
+            }
+            for (Iterator<JsonValue> items = parent.listItems().iterator(); items.hasNext(); ) {
+                Text name = items.next().toUnquotedText();
+                Text member = items.next().toText();
+                if (!name.equals(key.toUnquotedText())) {
+                    changed.addItem(name, member);
+                }
+            }
+            if (value != null) {
+                changed.addItem(key.toUnquotedText(), value);
+            }
+            return changed.toText();
+        }
+        boolean isArray = parent.getKind() == JsonValue.Kind.ARRAY;
+        List<Text> elements = new ArrayList<>((isArray ? parent.listChildren() : Stream.of(parent))
+                .map(JsonValue::toText)
+                .toList());
+        long legIndex = ((Elements) legs.getLast()).firstIndex();
+        long index = legIndex < 0 ? elements.size() + legIndex : legIndex;
+        if (value != null) {
+            elements.add(Math.clamp(index, 0, elements.size()), value);
+        } else if (isArray && index >= 0 && index < elements.size()) {
+            elements.remove((int) index);
+        } else {
+            return parent.toText();
+        }
+        elements.forEach(element -> changed.addItem(null, element));
+        return changed.toText();
     }
 
     public boolean canMatchSeveral() {

@@ -2,6 +2,7 @@ package io.quorate.language.json;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import io.quorate.base.ByteWriter;
 import io.quorate.schema.value.JsonText;
 import io.quorate.schema.value.Text;
 import java.io.ByteArrayOutputStream;
@@ -72,6 +73,15 @@ public final class JsonValue {
         return new Text(getByteLength() == document.length ? document : Arrays.copyOfRange(document, start, end));
     }
 
+    /** Returns the whole document with {@code replacement} in place of this value. */
+    public Text replaceInDocument(Text replacement) {
+        ByteWriter output = new ByteWriter();
+        output.writeBytes(document, 0, start);
+        output.writeBytes(replacement.bytes());
+        output.writeBytes(document, end, document.length - end);
+        return new Text(output.toByteArray());
+    }
+
     /** Returns the characters of a string, and the JSON text of any other value. */
     public Text toUnquotedText() {
         if (getKind() != Kind.STRING) {
@@ -123,6 +133,15 @@ public final class JsonValue {
             openCount += change;
         }
         return maxDepth;
+    }
+
+    /** Returns the number of items in all containers of this value, or a little more. */
+    public int estimateItemCount() {
+        int count = 1;
+        for (int offset = start; offset < end; offset = skipToken(offset)) {
+            count += document[offset] == ',' ? 1 : 0;
+        }
+        return count;
     }
 
     /** Returns the text with one spelling for each number. Two values have the same key if and only if they compare as equal. */

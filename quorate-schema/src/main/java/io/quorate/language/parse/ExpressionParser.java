@@ -98,13 +98,18 @@ record ExpressionParser(TokenCursor cursor) {
         }
     }
 
-    /** {@code = ANY} is IN, and {@code <> ALL} is NOT IN. */
+    /** {@code = ANY} is IN, and ALL is the negation of ANY with the negated operator. */
     private Node readQuantifiedComparison(String operator, Node operand) {
         boolean isAll = cursor.readToken().hasText("ALL");
-        if (!operator.equals(isAll ? "<>" : "=")) {
-            throw SqlException.unsupported("ANY, SOME and ALL subqueries other than = ANY and <> ALL");
+        String anyOperator = isAll ? Node.Call.NEGATED_COMPARISONS.get(operator) : operator;
+        if (anyOperator == null || anyOperator.equals("<=>")) {
+            throw cursor.createSyntaxError(cursor.peekToken(0));
         }
-        return negateIf(isAll, readMembership(operand));
+        return negateIf(
+                isAll,
+                anyOperator.equals("=")
+                        ? readMembership(operand)
+                        : addLevel(new Node.AnySubquery(operand, anyOperator, new QueryParser(cursor).readSubquery())));
     }
 
     private Node readPredicate() {

@@ -10,8 +10,11 @@ import java.util.Set;
 
 /** Parses function calls, including those with keywords among their arguments. */
 record FunctionParser(TokenCursor cursor, ExpressionParser expressions) {
-    private static final Set<String> AGGREGATES =
-            ReservedWords.splitWords("COUNT SUM AVG MIN MAX GROUP_CONCAT BIT_AND BIT_OR BIT_XOR");
+    private static final Set<String> AGGREGATES = ReservedWords.splitWords("""
+            COUNT SUM AVG MIN MAX GROUP_CONCAT BIT_AND BIT_OR BIT_XOR JSON_ARRAYAGG JSON_OBJECTAGG STD STDDEV STDDEV_POP
+            STDDEV_SAMP VARIANCE VAR_POP VAR_SAMP""");
+    private static final Set<String> DISTINCT_AGGREGATES =
+            ReservedWords.splitWords("COUNT SUM AVG MIN MAX GROUP_CONCAT");
 
     /** The functions whose parentheses are optional. */
     private static final Set<String> NILADIC_FUNCTIONS = ReservedWords.splitWords("""
@@ -19,10 +22,8 @@ record FunctionParser(TokenCursor cursor, ExpressionParser expressions) {
             UTC_TIMESTAMP""");
 
     /** The unsupported functions whose names are reserved, or whose arguments are not a list of expressions. */
-    private static final Set<String> UNSUPPORTED_FUNCTIONS = ReservedWords.splitWords("""
-            CHAR CHARACTER CUME_DIST DENSE_RANK FIRST_VALUE GET_FORMAT GROUPING INSERT JSON_ARRAYAGG JSON_OBJECTAGG
-            LAG LAST_VALUE LEAD NTH_VALUE NTILE PERCENT_RANK RANK ROW_NUMBER STD STDDEV STDDEV_POP STDDEV_SAMP ST_COLLECT
-            VARIANCE VAR_POP VAR_SAMP WEIGHT_STRING""");
+    private static final Set<String> UNSUPPORTED_FUNCTIONS =
+            ReservedWords.splitWords("CHAR CHARACTER GET_FORMAT GROUPING INSERT ST_COLLECT WEIGHT_STRING");
 
     boolean isCallNext() {
         return cursor.peekToken(1).hasText("(")
@@ -38,14 +39,16 @@ record FunctionParser(TokenCursor cursor, ExpressionParser expressions) {
         if (UNSUPPORTED_FUNCTIONS.contains(name)) {
             throw SqlException.unsupported("function " + name);
         }
+        if (WindowParser.FUNCTIONS.contains(name)) {
+            return new WindowParser(cursor).readCall(name);
+        }
         Node call = TokenCursor.isIdentifier(token) && ReservedWords.FUNCTION_KEYWORDS.contains(name)
                 ? readOrdinaryArguments(token)
                 : AGGREGATES.contains(name) ? readAggregateArguments(name) : readArguments(token);
         cursor.expectKeywords(")");
-        if (call instanceof Node.Aggregate) {
-            cursor.refuseAny("window functions", "OVER");
-        }
-        return call;
+        return call instanceof Node.Aggregate aggregate && cursor.isNextAnyOf("OVER")
+                ? new WindowParser(cursor).readOverClause(aggregate)
+                : call;
     }
 
     private Node readArguments(Token token) {
@@ -144,7 +147,7 @@ record FunctionParser(TokenCursor cursor, ExpressionParser expressions) {
     }
 
     private Node readAggregateArguments(String name) {
-        boolean distinct = !name.startsWith("BIT_") && cursor.acceptAny("DISTINCT", "DISTINCTROW");
+        boolean distinct = DISTINCT_AGGREGATES.contains(name) && cursor.acceptAny("DISTINCT", "DISTINCTROW");
         if (name.equals("GROUP_CONCAT")) {
             return new Node.Aggregate(
                     name,
@@ -156,6 +159,8 @@ record FunctionParser(TokenCursor cursor, ExpressionParser expressions) {
         List<Node> arguments;
         if (distinct && name.equals("COUNT")) {
             arguments = expressions.readExpressions();
+        } else if (name.equals("JSON_OBJECTAGG")) {
+            arguments = List.of(expressions.readExpression(), readArgumentAfter(","));
         } else {
             cursor.acceptKeywords("ALL");
             arguments = name.equals("COUNT") && cursor.acceptKeywords("*")

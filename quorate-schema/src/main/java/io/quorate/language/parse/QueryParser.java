@@ -39,7 +39,10 @@ record QueryParser(TokenCursor cursor) {
     }
 
     Statement.Select readQuery() {
-        cursor.refuseAny("WITH", "WITH");
+        return cursor.getDefinitions().readInScope(this::readQueryBody);
+    }
+
+    private Statement.Select readQueryBody() {
 
         int start = cursor.getPosition();
         boolean parenthesized = cursor.isNextAnyOf("(");
@@ -144,7 +147,9 @@ record QueryParser(TokenCursor cursor) {
         return new Statement.Select(
                 false,
                 List.of(SelectListParser.ALL_COLUMNS),
-                cursor.getNesting().addLevel(new TableSource.Derived(branches, distinctBranchCount, "")),
+                cursor.getNesting()
+                        .addLevel(new TableSource.Derived(
+                                branches, distinctBranchCount, "", List.of(), TableSource.DerivedKind.PLAIN)),
                 Statement.Selection.of(null),
                 List.of(),
                 null,
@@ -157,6 +162,7 @@ record QueryParser(TokenCursor cursor) {
         }
         cursor.refuseAny("TABLE and VALUES as queries", "TABLE", "VALUES");
         cursor.expectKeywords("SELECT");
+        cursor.getDefinitions().beginSelect();
         SelectListParser selectList = new SelectListParser(cursor);
         SelectListParser.Modifiers modifiers = selectList.readModifiers();
         List<Statement.SelectItem> items = selectList.readItems();
@@ -174,7 +180,8 @@ record QueryParser(TokenCursor cursor) {
             throw SqlException.unsupported("WITH ROLLUP");
         }
         Node having = expressions.acceptClause("HAVING");
-        cursor.refuseAny("window functions", "WINDOW", "QUALIFY");
+        new WindowParser(cursor).skipDefinitions();
+        cursor.refuseAny("QUALIFY", "QUALIFY");
         return new Statement.Select(
                 modifiers.distinct(), items, from, Statement.Selection.of(where), groupBy, having, null);
     }

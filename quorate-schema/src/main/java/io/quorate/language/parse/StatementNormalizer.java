@@ -58,6 +58,7 @@ public final class StatementNormalizer {
                 "TIMEDIFF",
                 "CONVERT_TZ",
                 "REGEXP_LIKE",
+                "STR_TO_DATE",
                 "JSON_VALUE");
 
         private final String keywords;

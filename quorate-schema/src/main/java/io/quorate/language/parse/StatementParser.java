@@ -11,11 +11,12 @@ import java.util.Set;
 
 /** Classifies a statement by its first keywords, and parses the statements that control a session. */
 public final class StatementParser {
-    private static final Set<String> DATA_KEYWORDS = ReservedWords.splitWords("SELECT INSERT REPLACE UPDATE DELETE (");
+    private static final Set<String> DATA_KEYWORDS =
+            ReservedWords.splitWords("SELECT INSERT REPLACE UPDATE DELETE WITH (");
     private static final Set<String> UNSUPPORTED_KEYWORDS = ReservedWords.splitWords("""
             ANALYZE BINLOG CACHE CALL CHANGE CHECK CHECKSUM CLONE DEALLOCATE EXECUTE GET GRANT HANDLER HELP IMPORT
             INSTALL LOAD OPTIMIZE PREPARE PURGE REPAIR RESET RESIGNAL RESTART REVOKE SHUTDOWN SIGNAL STOP TABLE
-            UNINSTALL VALUES WITH XA""");
+            UNINSTALL VALUES XA""");
 
     private final TokenCursor cursor;
 
@@ -30,7 +31,10 @@ public final class StatementParser {
         cursor.expectEnd();
         SideEffectRules.checkStatement(statement);
         return new ParsedStatement(
-                statement, cursor.getPosition(), cursor.getParameterCount(), cursor.listAssignedVariables());
+                statement,
+                cursor.getPosition() + cursor.getDefinitions().getRepeatedTokenCount(),
+                cursor.getParameterCount(),
+                cursor.listAssignedVariables());
     }
 
     private Statement readStatement() {
@@ -114,6 +118,11 @@ public final class StatementParser {
             case "INSERT", "REPLACE" -> new WriteParser(cursor).readInsert();
             case "UPDATE" -> new WriteParser(cursor).readUpdate();
             case "DELETE" -> new WriteParser(cursor).readDelete();
+            case "WITH" ->
+                cursor.getDefinitions()
+                        .readInScope(() -> cursor.isNextAnyOf("UPDATE", "DELETE")
+                                ? readDataStatement()
+                                : new QueryParser(cursor).readQuery());
             default -> new QueryParser(cursor).readQuery();
         };
     }

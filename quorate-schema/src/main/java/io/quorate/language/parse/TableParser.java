@@ -111,22 +111,29 @@ record TableParser(TokenCursor cursor) {
     }
 
     private TableSource readFactor() {
-        cursor.refuseKeywords("a table reference that starts with", Set.of("LATERAL", "JSON_TABLE", "{"));
+        cursor.refuseKeywords("a table reference that starts with", Set.of("JSON_TABLE", "{"));
         QueryParser queries = new QueryParser(cursor);
-        if (queries.isSubqueryAt(0)) {
+        boolean isLateral = cursor.acceptKeywords("LATERAL");
+        if (isLateral || queries.isSubqueryAt(0)) {
             Statement.Select query = queries.readSubquery();
             String alias = acceptAlias();
-            cursor.refuseAny("a column list for a derived table", "(");
+
             if (alias == null) {
                 throw new SqlException(
                         ErrorCode.DERIVED_TABLE_WITHOUT_ALIAS, "Every derived table must have its own alias");
             }
-            return cursor.getNesting().addLevel(new TableSource.Derived(List.of(query), 0, alias));
+            return cursor.getNesting()
+                    .addLevel(new TableSource.Derived(
+                            List.of(query),
+                            0,
+                            alias,
+                            readColumnNames(),
+                            isLateral ? TableSource.DerivedKind.LATERAL : TableSource.DerivedKind.PLAIN));
         }
         if (cursor.isNextAnyOf("(")) {
             Token first = cursor.peekToken(0);
             TableSource source = cursor.readParenthesized(this::readSources);
-            if (source instanceof TableSource.Derived) {
+            if (source instanceof TableSource.Derived derived && derived.kind() != TableSource.DerivedKind.COMMON) {
                 throw cursor.createSyntaxError(first);
             }
             return source;
@@ -134,7 +141,22 @@ record TableParser(TokenCursor cursor) {
         TableSource.Named table = readAlias(readName());
         List<TableSource.IndexHint> hints = readHints();
         cursor.refuseAny("TABLESAMPLE", "TABLESAMPLE");
+        NamedDefinitions.CommonTable common = cursor.getDefinitions().findTable(table);
+        if (common != null) {
+            return cursor.getNesting()
+                    .addLevel(new TableSource.Derived(
+                            List.of(cursor.getDefinitions().readQuery(common)),
+                            0,
+                            table.alias(),
+                            common.columnNames(),
+                            TableSource.DerivedKind.COMMON));
+        }
         return new TableSource.Named(table.database(), table.name(), table.alias(), table.aliased(), hints);
+    }
+
+    /** Reads the optional column list of a derived table or a query of WITH. */
+    List<String> readColumnNames() {
+        return cursor.isNextAnyOf("(") ? cursor.readParenthesizedList(cursor::readIdentifier) : List.of();
     }
 
     private List<TableSource.IndexHint> readHints() {

@@ -30,6 +30,7 @@ public final class TokenCursor {
     private final List<Token> tokens = new ArrayList<>();
     private final Token endToken;
     private final NestingLimit nesting = new NestingLimit();
+    private final NamedDefinitions definitions = new NamedDefinitions(this);
 
     /** For each token, the position after it, or after its closing parenthesis if it is an opening one. */
     private final int[] groupEnds;
@@ -288,6 +289,10 @@ public final class TokenCursor {
 
     LexicalMode getMode() {
         return mode;
+    }
+
+    NamedDefinitions getDefinitions() {
+        return definitions;
     }
 
     NestingLimit getNesting() {

@@ -66,6 +66,9 @@ record WriteParser(TokenCursor cursor) {
         TableParser tables = new TableParser(cursor);
         TableSource.Named target = tables.readName();
         if (startsWithFrom && !cursor.isNextAnyOf(".", ",", "USING")) {
+            if (cursor.getDefinitions().findTable(target) != null) {
+                cursor.deferError(SqlException.nonUpdatableTable(target.name(), "DELETE"));
+            }
             return new Statement.Delete(tables.readAlias(target), null, readSelection(), ignore);
         }
         List<TableSource.Named> targets = new ArrayList<>(List.of(target));

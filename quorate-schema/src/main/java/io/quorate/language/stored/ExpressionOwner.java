@@ -93,8 +93,9 @@ public record ExpressionOwner(String name, boolean isCheck) {
             case Node.UserVariable _, Node.SystemVariable _ ->
                 throw createError(
                         ErrorCode.CHECK_VARIABLE, ErrorCode.GENERATED_COLUMN_VARIABLE, "a user or system variable");
-            case Node.ScalarSubquery _, Node.Exists _, Node.InSubquery _ ->
+            case Node.ScalarSubquery _, Node.Exists _, Node.InSubquery _, Node.AnySubquery _ ->
                 throw createError(ErrorCode.CHECK_SUBQUERY, ErrorCode.GENERATED_COLUMN_SUBQUERY, "a subquery");
+            case Node.WindowCall call -> throw call.createContextError();
             case Node.Aggregate _ ->
                 throw new SqlException(ErrorCode.INVALID_GROUP_FUNCTION_USE, "Invalid use of group function");
             case Node.Call call

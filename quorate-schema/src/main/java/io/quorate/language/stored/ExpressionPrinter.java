@@ -20,8 +20,6 @@ import java.util.stream.Stream;
  * @param rewrites the functions to apply to the text of particular nodes
  */
 record ExpressionPrinter(UnaryOperator<String> columnNames, Map<Node, UnaryOperator<String>> rewrites) {
-    private static final Map<String, String> NEGATED_COMPARISONS =
-            Map.of("=", "<>", "<>", "=", "<", ">=", ">=", "<", ">", "<=", "<=", ">");
 
     ExpressionPrinter(UnaryOperator<String> columnNames) {
         this(columnNames, Map.of());
@@ -80,7 +78,7 @@ record ExpressionPrinter(UnaryOperator<String> columnNames, Map<Node, UnaryOpera
                         .formatted(
                                 printNode(operands.getFirst()), not, printList(operands.subList(1, operands.size())));
             case "=", "<>", "<", "<=", ">", ">=" ->
-                printOperator(negated ? requireNonNull(NEGATED_COMPARISONS.get(name)) : name, operands);
+                printOperator(negated ? requireNonNull(Node.Call.NEGATED_COMPARISONS.get(name)) : name, operands);
             default -> negateIf(negated, printCall((Node.Call) node));
         };
     }

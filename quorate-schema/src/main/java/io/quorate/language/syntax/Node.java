@@ -1,5 +1,7 @@
 package io.quorate.language.syntax;
 
+import io.quorate.base.ErrorCode;
+import io.quorate.base.SqlException;
 import io.quorate.schema.Collation;
 import io.quorate.schema.ColumnType;
 import io.quorate.schema.TypeKind;
@@ -7,8 +9,12 @@ import io.quorate.schema.value.Binary;
 import io.quorate.schema.value.Text;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** An expression before name resolution. */
@@ -39,12 +45,13 @@ public sealed interface Node {
         return nodes;
     }
 
-    /** Returns the query of a scalar, EXISTS or IN subquery, and null for any other node. */
+    /** Returns the query of a scalar, EXISTS, IN or ANY subquery, and null for any other node. */
     default Statement.@Nullable Select findQuery() {
         return switch (this) {
             case ScalarSubquery scalar -> scalar.query();
             case Exists exists -> exists.query();
             case InSubquery in -> in.query();
+            case AnySubquery any -> any.query();
             default -> null;
         };
     }
@@ -110,6 +117,9 @@ public sealed interface Node {
 
     /** A function or an operator, by its upper-case name. */
     record Call(String name, List<Node> arguments) implements Node {
+        public static final Map<String, String> NEGATED_COMPARISONS =
+                Map.of("=", "<>", "<>", "=", "<", ">=", ">=", "<", ">", "<=", "<=", ">");
+
         private static final Set<String> PREDICATES = Set.of("""
     =, <>, <, <=, >, >=, <=>, BETWEEN, IN, AND, OR, XOR, NOT, ISNULL, IS TRUE, IS FALSE, LIKE, REGEXP_LIKE,
     STRCMP, JSON_VALID, JSON_CONTAINS, JSON_CONTAINS_PATH""".split(",\\s+"));
@@ -140,6 +150,26 @@ public sealed interface Node {
         @Override
         public List<Node> getChildren() {
             return arguments;
+        }
+    }
+
+    /** A call of a ranking, value or aggregate function with OVER; {@code COUNT(*)} has no arguments. */
+    record WindowCall(String name, List<Node> arguments, Window window) implements Node {
+        @Override
+        public List<Node> getChildren() {
+            return Stream.of(
+                            arguments.stream(),
+                            window.partitionBy().stream(),
+                            window.orderBy().stream().map(Statement.OrderItem::expression))
+                    .flatMap(Function.identity())
+                    .toList();
+        }
+
+        public SqlException createContextError() {
+            return new SqlException(
+                    ErrorCode.INVALID_WINDOW_FUNCTION_USE,
+                    "You cannot use the window function '%s' in this context."
+                            .formatted(name.toLowerCase(Locale.ROOT)));
         }
     }
 
@@ -177,6 +207,14 @@ public sealed interface Node {
     record ScalarSubquery(Statement.Select query) implements Node {}
 
     record Exists(Statement.Select query) implements Node {}
+
+    /** {@code operand operator ANY (query)}, for the operators {@code <}, {@code <=}, {@code >}, {@code >=} and {@code <>}. */
+    record AnySubquery(Node operand, String operator, Statement.Select query) implements Node {
+        @Override
+        public List<Node> getChildren() {
+            return List.of(operand);
+        }
+    }
 
     record InSubquery(Node operand, Statement.Select query) implements Node {
         @Override

@@ -161,6 +161,7 @@ public final class StatementWalker {
             case Node.ScalarSubquery(Statement.Select query) -> walkStatement(query);
             case Node.Exists(Statement.Select query) -> walkStatement(query);
             case Node.InSubquery in -> walkStatement(in.query());
+            case Node.AnySubquery any -> walkStatement(any.query());
             case Node.Aggregate aggregate -> aggregate.orderBy().forEach(item -> walkExpression(item.expression()));
             default -> {}
         }

@@ -41,8 +41,28 @@ public sealed interface TableSource {
         RIGHT
     }
 
-    /** The union of one or more queries, without duplicates among the first {@code distinctBranchCount}. */
-    record Derived(List<Statement.Select> branches, int distinctBranchCount, String alias) implements TableSource {}
+    /**
+     * The union of one or more queries, without duplicates among the first {@code distinctBranchCount}.
+     *
+     * @param columnNames empty if the columns have the labels of the first query
+     */
+    record Derived(
+            List<Statement.Select> branches,
+            int distinctBranchCount,
+            String alias,
+            List<String> columnNames,
+            DerivedKind kind)
+            implements TableSource {}
+
+    /** Which columns of other tables a derived table can read. */
+    enum DerivedKind {
+        /** Those of enclosing queries. */
+        PLAIN,
+        /** Also those of the tables that precede it. */
+        LATERAL,
+        /** A reference to a query of WITH, which reads none. */
+        COMMON
+    }
 
     /** IGNORE INDEX if {@code ignore} is set; otherwise USE INDEX or FORCE INDEX. */
     record IndexHint(boolean ignore, List<String> indexNames) {}

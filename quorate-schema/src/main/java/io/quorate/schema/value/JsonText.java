@@ -18,9 +18,9 @@ import tools.jackson.core.json.JsonFactory;
 
 /** Validates JSON documents and gives them the form in which MySQL returns them. */
 public final class JsonText {
-    private static final int MAX_DEPTH = 100;
+    public static final int MAX_DEPTH = 100;
     private static final JsonFactory FACTORY = new JsonFactory();
-    private static final Comparator<String> KEY_ORDER = Comparator.comparing(
+    public static final Comparator<String> KEY_ORDER = Comparator.comparing(
             key -> key.getBytes(UTF_8),
             Comparator.<byte[]>comparingInt(key -> key.length).thenComparing(Arrays::compareUnsigned));
 
@@ -55,8 +55,7 @@ public final class JsonText {
 
     private static String normalizeValue(JsonParser parser, int depth) {
         if (depth > MAX_DEPTH && parser.currentToken().isStructStart()) {
-            throw new SqlException(
-                    ErrorCode.JSON_TOO_DEEP, "The JSON document exceeds the maximum depth of " + MAX_DEPTH);
+            throw createDepthError();
         }
         return switch (parser.currentToken()) {
             case START_OBJECT -> normalizeObject(parser, depth);
@@ -66,6 +65,10 @@ public final class JsonText {
             case VALUE_NUMBER_FLOAT -> formatDouble(parser.getDoubleValue());
             default -> parser.getString();
         };
+    }
+
+    public static SqlException createDepthError() {
+        return new SqlException(ErrorCode.JSON_TOO_DEEP, "The JSON document exceeds the maximum depth of " + MAX_DEPTH);
     }
 
     private static String normalizeObject(JsonParser parser, int depth) {
@@ -92,7 +95,7 @@ public final class JsonText {
                 : formatDouble(value.doubleValue());
     }
 
-    private static String formatDouble(double value) {
+    public static String formatDouble(double value) {
         if (Double.isInfinite(value)) {
             throw new IllegalArgumentException("Number too big to be stored in double.");
         }

@@ -25,8 +25,6 @@ import java.util.stream.IntStream;
 public final class KeyRestriction {
     private static final List<KeyRange> ALL_KEYS =
             List.of(new KeyRange(new byte[0], KeyCodec.getPrefixEnd(new byte[0]), false));
-    private static final Map<String, String> NEGATED_OPERATORS =
-            Map.of("=", "<>", "<>", "=", "<", ">=", ">=", "<", ">", "<=", "<=", ">");
 
     /** The conjunction of the inequalities of NOT IN, or the condition of NOT BETWEEN. */
     private static final String EXCLUSIONS = "EXCLUSIONS";
@@ -199,7 +197,7 @@ public final class KeyRestriction {
             return isNumericColumn(node) ? Node.Call.of("=", node, Node.Literal.of(0L)) : Node.Call.of("NOT", node);
         }
         List<Node> operands = call.arguments();
-        String negatedOperator = NEGATED_OPERATORS.get(call.name());
+        String negatedOperator = Node.Call.NEGATED_COMPARISONS.get(call.name());
         if (negatedOperator != null) {
             return expandNegation(new Node.Call(negatedOperator, operands));
         }

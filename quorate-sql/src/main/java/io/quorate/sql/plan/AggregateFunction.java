@@ -13,7 +13,6 @@ import io.quorate.language.function.ExpressionBinder;
 import io.quorate.language.function.ParameterDerivation;
 import io.quorate.language.runtime.MemoryAccount;
 import io.quorate.language.syntax.Node;
-import io.quorate.schema.Collation;
 import io.quorate.schema.ColumnType;
 import io.quorate.schema.TypeKind;
 import io.quorate.schema.value.LongProduct;
@@ -24,6 +23,7 @@ import java.util.Objects;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.function.LongBinaryOperator;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A bound aggregate: its result type, and a factory of the state of one group. */
@@ -55,21 +55,32 @@ record AggregateFunction(ColumnType type, Function<ExecutionContext, Accumulator
         Object finishResult(@Nullable Object combined, long count);
     }
 
-    static AggregateFunction bindCall(Node.Aggregate call, ExpressionBinder binder, Collation connectionCollation) {
+    /** {@code conversion} applies to each argument. */
+    static AggregateFunction bindCall(
+            Node.Aggregate call, ExpressionBinder binder, UnaryOperator<Expression> conversion) {
         ParameterType parameterType = switch (call.name()) {
-            case "SUM", "AVG" -> ParameterType.DOUBLE;
+            case "SUM", "AVG", "STD", "STDDEV", "STDDEV_POP", "STDDEV_SAMP", "VARIANCE", "VAR_POP", "VAR_SAMP" ->
+                ParameterType.DOUBLE;
             case "BIT_AND", "BIT_OR", "BIT_XOR" -> ParameterType.BIT_STRING;
             default -> ParameterType.STRING;
         };
+        if (call.name().startsWith("JSON_")) {
+            return JsonAggregation.bindCall(call, binder, conversion);
+        }
         call.arguments().forEach(node -> ParameterDerivation.deriveTypes(node, parameterType, binder.getBinding()));
         List<Expression> arguments =
-                binder.bindAll(call.arguments().isEmpty() ? List.of(Node.Literal.of(1L)) : call.arguments());
+                binder.bindAll(call.arguments().isEmpty() ? List.of(Node.Literal.of(1L)) : call.arguments()).stream()
+                        .map(conversion)
+                        .toList();
         Expression argument = arguments.getFirst();
         AggregateFunction function = switch (call.name()) {
             case "COUNT" -> createReduction(ColumnType.BIGINT, argument, (first, _) -> first, (_, count) -> count);
             case "SUM", "AVG" ->
                 bindSum(Conversions.toNumber(argument), call.name().equals("AVG"));
             case "MIN", "MAX" -> bindExtremum(argument, call.name().equals("MAX") ? 1 : -1);
+            case "STD", "STDDEV", "STDDEV_POP", "STDDEV_SAMP", "VARIANCE", "VAR_POP", "VAR_SAMP" ->
+                bindVariance(
+                        argument, call.name().endsWith("_SAMP"), call.name().startsWith("STD"));
             case "BIT_AND" -> bindBitOperation(argument, -1, (left, right) -> left & right);
             case "BIT_OR" -> bindBitOperation(argument, 0, (left, right) -> left | right);
             case "BIT_XOR" -> bindBitOperation(argument, 0, (left, right) -> left ^ right);
@@ -78,7 +89,8 @@ record AggregateFunction(ColumnType type, Function<ExecutionContext, Accumulator
                         call,
                         arguments,
                         binder,
-                        CollationRules.mergeCollations(arguments, connectionCollation, call.name()));
+                        CollationRules.mergeCollations(
+                                arguments, binder.getBinding().getConnectionCollation(), call.name()));
         };
         if (call.distinct()
                 && arguments.stream()
@@ -159,6 +171,35 @@ record AggregateFunction(ColumnType type, Function<ExecutionContext, Accumulator
                 throw SqlException.unsupported("sums of more than " + ColumnType.MAX_DECIMAL_PRECISION + " digits");
             }
             return total != null && average ? Arithmetic.divideDecimals(total, BigDecimal.valueOf(count)) : total;
+        });
+    }
+
+    /** Uses Welford's recurrence, as MySQL does. */
+    private static AggregateFunction bindVariance(Expression argument, boolean isSample, boolean takesRoot) {
+        Expression number = Conversions.toDouble(argument);
+        return new AggregateFunction(ColumnType.DOUBLE, context -> new Accumulator() {
+            private long count;
+            private double mean;
+            private double squareSum;
+
+            @Override
+            public void addRow(@Nullable Object[] row) {
+                if (number.evaluate(row, context) instanceof Double value) {
+                    double distance = value - mean;
+                    mean += distance / (double) ++count;
+                    squareSum = ResultLimits.checkFinite(squareSum + distance * (value - mean), "VARIANCE");
+                }
+            }
+
+            @Override
+            public @Nullable Object getResult() {
+                long divisor = isSample ? count - 1 : count;
+                if (divisor <= 0) {
+                    return null;
+                }
+                double variance = squareSum / (double) divisor;
+                return takesRoot ? Math.sqrt(variance) : variance;
+            }
         });
     }
 

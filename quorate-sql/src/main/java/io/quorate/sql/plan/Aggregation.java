@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,9 @@ final class Aggregation {
         if (groupBy.stream().anyMatch(key -> key.containsNode(Node.Aggregate.class::isInstance))) {
             throw new SqlException(ErrorCode.INVALID_GROUP_COLUMN, "Can't group on an aggregate function");
         }
+        if (groupBy.stream().anyMatch(key -> key.containsNode(Node.WindowCall.class::isInstance))) {
+            throw SqlException.unsupported("grouping by a window function, as in MySQL; put it in a derived table");
+        }
         Binding binding = scope.getPlanning().binding();
         for (Node node : groupBy) {
             int previousVolatileCount = binding.getVolatileCount();
@@ -52,9 +56,15 @@ final class Aggregation {
     }
 
     /** Binds a result or sort column. A volatile key of GROUP BY has the value by which its row was grouped. */
-    Expression bindOutput(Node node, String clause) {
+    Expression bindOutput(Node node, String clause, Windows windows) {
         Expression key = findVolatileKey(node);
-        return key != null ? key : scope.createBinder(createResolver(clause)).bindNode(node);
+        ExpressionBinder.Resolver resolver = createResolver(clause);
+        return key != null
+                ? key
+                : scope.createBinder((operand, binder) -> operand instanceof Node.WindowCall call
+                                ? windows.bindCall(call, scope.createBinder(resolver))
+                                : windows.convertOperand(operand, resolver.resolveNode(operand, binder)))
+                        .bindNode(node);
     }
 
     /** Binds a HAVING clause, in which a volatile key has that value at any depth. */
@@ -169,10 +179,7 @@ final class Aggregation {
         Integer index = indexesByCall.get(call);
         if (index == null) {
             index = functions.size();
-            functions.add(AggregateFunction.bindCall(
-                    call,
-                    scope.createBinder(clause),
-                    scope.getPlanning().binding().getConnectionCollation()));
+            functions.add(AggregateFunction.bindCall(call, scope.createBinder(clause), UnaryOperator.identity()));
             indexesByCall.put(call, index);
         }
         if (call.containsNode(Node.ColumnName.class::isInstance)

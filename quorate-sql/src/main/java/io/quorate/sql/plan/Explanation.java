@@ -99,7 +99,7 @@ public final class Explanation {
             }
             default -> {
                 switch (node) {
-                    case PlanNode.Sort _ -> query.notes().addFirst(SORT_NOTE);
+                    case PlanNode.Sort _, WindowEvaluation _ -> query.notes().addFirst(SORT_NOTE);
                     case PlanNode.Distinct _ -> query.notes().addFirst(HASH_TABLE_NOTE);
                     case Aggregate aggregate
                     when aggregate.usesHashTable() -> query.notes().addFirst(HASH_TABLE_NOTE);

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -35,14 +36,21 @@ final class FromClause {
     private final Scope allColumns;
     private final Scope scope;
     private final JoinGroup group;
+    /** The positions that each lateral table reads, by its index. */
+    private final Map<Integer, BitSet> lateralReads = new HashMap<>();
+
     private int nextTableIndex;
 
     FromClause(@Nullable TableSource source, PlanningContext planning, @Nullable Scope outerScope) {
         if (source != null) {
-            addRelations(source, false, planning, outerScope);
+            addRelations(source, false, 0, planning, outerScope);
         }
         offsets.add(entries.size());
         allColumns = new Scope(planning, entries, outerScope);
+        lateralReads
+                .values()
+                .forEach(positions ->
+                        positions.stream().forEach(position -> allColumns.getUsedColumns()[position] = true));
         Operand root = source == null ? null : resolveOperand(source);
         group = root == null ? new JoinGroup(List.of(), List.of()) : root.group();
         scope = root == null || relations.size() == 1 ? allColumns : createScope(root);
@@ -86,19 +94,58 @@ final class FromClause {
         return index >= 0 ? index : -index - 2;
     }
 
+    /** {@code laterTables} precede {@code source} in the text, but a RIGHT JOIN reads them after it. */
     private void addRelations(
-            TableSource source, boolean isOptional, PlanningContext planning, @Nullable Scope outerScope) {
+            TableSource source,
+            boolean isOptional,
+            long laterTables,
+            PlanningContext planning,
+            @Nullable Scope outerScope) {
         switch (source) {
             case TableSource.Named table -> addRelation(Relation.planTable(table, planning), isOptional, planning);
+            case TableSource.Derived derived
+            when derived.kind() == TableSource.DerivedKind.LATERAL && !relations.isEmpty() ->
+                addRelation(planLateralTable(derived, laterTables, planning, outerScope), isOptional, planning);
             case TableSource.Derived derived ->
                 addRelation(Relation.planDerivedTable(derived, planning, outerScope), isOptional, planning);
             case TableSource.Join join -> {
+                boolean isRight = join.kind() == TableSource.JoinKind.RIGHT;
+                int firstIndex = relations.size();
+                addRelations(join.left(), isOptional || isRight, laterTables, planning, outerScope);
+                long leftTables = (1L << relations.size()) - (1L << firstIndex);
                 addRelations(
-                        join.left(), isOptional || join.kind() == TableSource.JoinKind.RIGHT, planning, outerScope);
-                addRelations(
-                        join.right(), isOptional || join.kind() == TableSource.JoinKind.LEFT, planning, outerScope);
+                        join.right(),
+                        isOptional || join.kind() == TableSource.JoinKind.LEFT,
+                        laterTables | (isRight ? leftTables : 0),
+                        planning,
+                        outerScope);
             }
         }
+    }
+
+    private Relation planLateralTable(
+            TableSource.Derived derived, long laterTables, PlanningContext planning, @Nullable Scope outerScope) {
+        Scope preceding = new Scope(planning, List.copyOf(entries), outerScope);
+        int mark = planning.references().getMark();
+        Relation.Computed table = Relation.planDerivedTable(derived, planning, preceding);
+        BitSet positions = new BitSet();
+        planning.references().listReferences(mark).stream()
+                .filter(reference -> reference.depth() == preceding.getDepth())
+                .forEach(reference -> positions.set(reference.position()));
+        if ((findTables(positions) & laterTables) != 0 || preceding.getSubqueryAggregateCount() > 0) {
+            throw SqlException.unsupported(
+                    "a LATERAL table that reads the left operand of its RIGHT JOIN, or aggregates only outer columns");
+        }
+        lateralReads.put(relations.size(), positions);
+        return positions.isEmpty()
+                ? table
+                : new Relation.Computed(table.entries(), new LateralTable(table.rows(), preceding.getSlot()), true);
+    }
+
+    private long findTables(BitSet positions) {
+        return positions.stream()
+                .mapToLong(position -> 1L << findTableIndex(position))
+                .reduce(0, (first, second) -> first | second);
     }
 
     private void addRelation(Relation relation, boolean isOptional, PlanningContext planning) {
@@ -133,7 +180,7 @@ final class FromClause {
         }
         int index = nextTableIndex++;
         return new Operand(
-                JoinGroup.ofTable(index),
+                JoinGroup.ofTable(index, findTables(lateralReads.getOrDefault(index, new BitSet()))),
                 IntStream.range(getOffset(index), getOffset(index + 1)).boxed().toList(),
                 new BitSet());
     }

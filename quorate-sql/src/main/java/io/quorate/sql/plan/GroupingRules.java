@@ -69,7 +69,7 @@ record GroupingRules(Statement.Select query, SelectList selectList, List<Node> g
                 if (errorCode != ErrorCode.ORDER_BY_NOT_IN_DISTINCT
                         && from.getRelations().stream()
                                 .anyMatch(relation -> relation instanceof Relation.Computed table
-                                        && table.rows() instanceof PlanNode.DerivedTable)) {
+                                        && !(table.rows() instanceof PlanNode.SystemTableScan))) {
                     // MySQL also derives dependencies from the query of a derived table.
                     throw SqlException.unsupported(
                             "nonaggregated column '%s' beside a derived table; add it to GROUP BY"

@@ -2,6 +2,7 @@ package io.quorate.sql.plan;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link JoinGroup} whose conditions are bound, so that it knows which tables each needs. */
@@ -47,8 +48,10 @@ record JoinGraph(List<Member> members, List<Conjunct> conjuncts) {
     }
 
     private long getReadTables() {
-        return conjuncts.stream()
-                .mapToLong(conjunct -> conjunct.inputs().tables())
+        return LongStream.concat(
+                        conjuncts.stream()
+                                .mapToLong(conjunct -> conjunct.inputs().tables()),
+                        members.stream().mapToLong(Member::predecessors))
                 .reduce(0, (a, b) -> a | b);
     }
 }

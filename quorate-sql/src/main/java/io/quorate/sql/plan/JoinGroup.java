@@ -58,12 +58,12 @@ record JoinGroup(List<Member> members, List<Condition> conditions) {
      * One table, or the operand of an outer join whose columns are NULL where it has no match.
      *
      * @param optional that operand with the ON clause, or null for one table
-     * @param predecessors the tables that STRAIGHT_JOIN puts first
+     * @param predecessors the tables that STRAIGHT_JOIN puts first, or that a lateral table reads
      */
     record Member(long tables, @Nullable JoinGroup optional, long predecessors) {}
 
-    static JoinGroup ofTable(int index) {
-        return new JoinGroup(List.of(new Member(1L << index, null, 0)), List.of());
+    static JoinGroup ofTable(int index, long predecessors) {
+        return new JoinGroup(List.of(new Member(1L << index, null, predecessors)), List.of());
     }
 
     long getTables() {

@@ -156,7 +156,10 @@ final class JoinPlanner {
                 PlanNode outer, JoinGraph.Member member, List<Conjunct> conjuncts, boolean hasOuterTables) {
             int index = member.getTableIndex();
             int offset = from.getOffset(index);
-            int slot = scope.getPlanning().references().allocateSlot();
+            int slot = from.getRelations().get(index) instanceof Relation.Computed computed
+                            && computed.rows() instanceof LateralTable lateral
+                    ? lateral.slot()
+                    : scope.getPlanning().references().allocateSlot();
             ScanScope scan = new ScanScope(
                     scope,
                     from.getRelations().get(index) instanceof Relation.UserTable table ? table.use() : null,

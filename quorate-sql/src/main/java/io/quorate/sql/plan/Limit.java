@@ -65,9 +65,11 @@ public record Limit(@Nullable Node count, @Nullable Node offset) {
     }
 
     private static long evaluateOperand(@Nullable Node operand, long defaultValue, EvaluationContext context) {
-        if (operand == null) {
-            return defaultValue;
-        }
+        return operand == null ? defaultValue : evaluateCount(operand, "LIMIT", 0, context);
+    }
+
+    /** Returns the value of a literal or parameter of {@code operation}, or throws error 1210. */
+    static long evaluateCount(Node operand, String operation, long minCount, EvaluationContext context) {
         Object value = operand instanceof Node.Parameter(int index)
                 ? context.getParameter(index)
                 : ((Node.Literal) operand).value();
@@ -78,10 +80,11 @@ public record Limit(@Nullable Node count, @Nullable Node offset) {
             case null -> 0;
             default -> -1;
         };
-        if (number < 0 || number != Math.rint(number)) {
+        if (number < minCount || number != Math.rint(number)) {
             throw new SqlException(
                     ErrorCode.INVALID_ARGUMENTS,
-                    "Incorrect arguments to LIMIT: expected a non-negative integer, found "
+                    "Incorrect arguments to " + operation + ": expected a "
+                            + (minCount == 0 ? "non-negative" : "positive") + " integer, found "
                             + ValueFormat.describeValue(value, 0));
         }
         return Math.min((long) number, UNLIMITED);

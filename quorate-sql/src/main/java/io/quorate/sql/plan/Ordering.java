@@ -49,6 +49,12 @@ public final class Ordering {
             return entries.stream().map(Entry::item).toList();
         }
 
+        /** Returns the keys of the item at {@code index} in the result of {@link #listItems}. */
+        @Nullable
+        Object[] getKeys(int index) {
+            return entries.get(index).keys();
+        }
+
         private void sortAndTruncate() {
             entries.sort((left, right) -> compareKeys(left.keys(), right.keys()));
             while (entries.size() > maxCount) {

@@ -27,6 +27,8 @@ public sealed interface PlanNode extends RowSource
                 NestedLoopJoin,
                 OuterJoin,
                 HashLookup,
+                LateralTable,
+                WindowEvaluation,
                 Aggregate {
     /** The row from which a join starts: {@code width} NULLs, or the outer row in {@code outerSlot} if that is not -1. */
     record SingleRow(int width, int outerSlot) implements PlanNode {

@@ -1,5 +1,7 @@
 package io.quorate.sql.plan;
 
+import static java.util.stream.Collectors.joining;
+
 import io.quorate.schema.Collation;
 import io.quorate.schema.ColumnType;
 import io.quorate.schema.TypeKind;
@@ -46,6 +48,8 @@ final class PlanPrinter {
             case PlanNode.Append append -> append.inputs();
             case Aggregate aggregate -> List.of(aggregate.input());
             case HashLookup lookup -> List.of(lookup.input());
+            case LateralTable lateral -> List.of(lateral.input());
+            case WindowEvaluation window -> List.of(window.input());
             case NestedLoopJoin join ->
                 join.outer() instanceof PlanNode.SingleRow
                         ? List.of(join.inner())
@@ -84,6 +88,11 @@ final class PlanPrinter {
             case HashLookup lookup -> lookup.buildKeys().isEmpty() ? "Materialize" : "Hash lookup";
             case NestedLoopJoin join -> join.outer() instanceof PlanNode.SingleRow ? null : "Nested loop inner join";
             case OuterJoin _ -> "Nested loop left join";
+            case LateralTable _ -> "Lateral table, run for each row";
+            case WindowEvaluation window ->
+                window.calls().stream()
+                        .map(WindowEvaluation.Call::name)
+                        .collect(joining(", ", "Window functions: ", ""));
         };
     }
 

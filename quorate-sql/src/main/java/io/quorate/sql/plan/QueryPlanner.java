@@ -30,6 +30,7 @@ public final class QueryPlanner {
     private final boolean isOutermost;
     private final SelectList selectList;
     private final Aggregation aggregation;
+    private final Windows windows;
     private final List<Statement.OrderItem> orderBy;
     private final List<Expression> outputs;
     private final @Nullable Expression having;
@@ -61,6 +62,7 @@ public final class QueryPlanner {
                 .map(key -> selectList.resolveKey(key, false, "group statement"))
                 .toList();
         aggregation = new Aggregation(scope, groupBy);
+        windows = new Windows(query);
 
         projection = new ArrayList<>();
         for (Node node : selectList.listExpressions()) {
@@ -148,7 +150,7 @@ public final class QueryPlanner {
     private void addProjection(Node node, String clause, UnaryOperator<Expression> conversion) {
         Binding binding = scope.getPlanning().binding();
         int previousVolatileCount = binding.getVolatileCount();
-        Expression expression = conversion.apply(aggregation.bindOutput(node, clause));
+        Expression expression = conversion.apply(aggregation.bindOutput(node, clause, windows));
         volatilePositions.set(projection.size(), binding.getVolatileCount() != previousVolatileCount);
         projection.add(expression);
     }
@@ -170,12 +172,15 @@ public final class QueryPlanner {
         Node where = query.selection().where();
         boolean grouped = aggregation.isGrouped();
         // A column of an enclosing query orders nothing, whichever column of a table has its name.
-        List<Statement.OrderItem> order = (grouped ? aggregation.listGroupOrder(orderBy) : orderBy)
+        List<Statement.OrderItem> order = (grouped
+                        ? aggregation.listGroupOrder(orderBy)
+                        : windows.isEmpty() ? orderBy : List.<Statement.OrderItem>of())
                 .stream()
                         .filter(item -> !(item.expression() instanceof Node.ColumnName)
                                 || scope.findPosition(item.expression()) >= 0)
                         .toList();
-        boolean limited = limit.count() != null && (!grouped || aggregation.preservesOrder(orderBy));
+        boolean limited =
+                limit.count() != null && windows.isEmpty() && (!grouped || aggregation.preservesOrder(orderBy));
         if (relations.size() == 1 && relations.getFirst() instanceof Relation.UserTable table) {
             TableQuery read = planTable(table.use(), order, limited);
             if (read.path().isCorrelated() || !isRepeated(referenceMark)) {
@@ -215,7 +220,7 @@ public final class QueryPlanner {
     private TableQuery planTable(TableUse use, List<Statement.OrderItem> order, boolean limited) {
         boolean[] columns = use.getMode() == TableReference.Mode.SNAPSHOT ? scope.getUsedColumns() : null;
         Node where = query.selection().where();
-        boolean limitsTableRows = !aggregation.isGrouped() && !query.distinct() && having == null;
+        boolean limitsTableRows = !aggregation.isGrouped() && windows.isEmpty() && !query.distinct() && having == null;
         TableScan scan = planScan(
                 use,
                 ScanScope.createRequest(where, order, limited, columns, use),
@@ -269,12 +274,15 @@ public final class QueryPlanner {
 
     private boolean needsSort(boolean inputOrdered) {
         return !orderBy.isEmpty()
-                && (!inputOrdered || (aggregation.isGrouped() && !aggregation.preservesOrder(orderBy)));
+                && (!inputOrdered
+                        || !windows.isEmpty()
+                        || (aggregation.isGrouped() && !aggregation.preservesOrder(orderBy)));
     }
 
     private QueryPlan assemblePlan(PlanNode input, boolean inputOrdered) {
         PlanNode rows = aggregation.isGrouped() ? aggregation.groupRows(input, inputOrdered) : input;
         rows = having == null ? rows : new PlanNode.Filter(rows, having);
+        rows = windows.applyTo(rows);
         List<Expression> expressions = new ArrayList<>(needsSort(inputOrdered) ? projection : outputs);
         IntStream.range(0, outputs.size())
                 .filter(index -> isMaterialized(selectList.items().get(index).expression(), inputOrdered))
@@ -316,6 +324,7 @@ public final class QueryPlanner {
      */
     private boolean sortsInputRows() {
         return !aggregation.isGrouped()
+                && windows.isEmpty()
                 && !hasVolatileSortKey
                 && (limit.count() != null || !volatilePositions.isEmpty());
     }
@@ -340,6 +349,7 @@ public final class QueryPlanner {
     private boolean isMaterialized(Node output, boolean inputOrdered) {
         return output.containsNode(Node.ColumnName.class::isInstance)
                 && (query.distinct()
+                        || !windows.isEmpty()
                         || (!query.groupBy().isEmpty()
                                 && !inputOrdered
                                 && !output.containsNode(Node.Aggregate.class::isInstance)));
@@ -347,6 +357,7 @@ public final class QueryPlanner {
 
     private boolean selectsWholeRow() {
         return !aggregation.isGrouped()
+                && windows.isEmpty()
                 && outputs.stream().allMatch(Expression::isColumn)
                 && selectList.listExpressions().stream()
                         .map(scope::findPosition)

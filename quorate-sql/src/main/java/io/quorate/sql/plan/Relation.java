@@ -25,7 +25,7 @@ sealed interface Relation {
 
     record UserTable(List<Scope.Entry> entries, TableUse use) implements Relation {}
 
-    /** A system table, a derived table or a union; {@code isCorrelated} if it reads columns of an enclosing query. */
+    /** A system table, a derived table or a union; {@code isCorrelated} if it reads columns of other queries or tables. */
     record Computed(List<Scope.Entry> entries, PlanNode rows, boolean isCorrelated) implements Relation {}
 
     static Relation planTable(TableSource.Named table, PlanningContext planning) {
@@ -44,7 +44,7 @@ sealed interface Relation {
                 false);
     }
 
-    static Relation planDerivedTable(
+    static Computed planDerivedTable(
             TableSource.Derived derived, PlanningContext planning, @Nullable Scope outerScope) {
         int mark = planning.references().getMark();
         int firstUseIndex = planning.tables().getUseCount();
@@ -59,7 +59,10 @@ sealed interface Relation {
         if (!derived.alias().isEmpty()) {
             planning.tables().markDerived(firstUseIndex);
         }
-        List<ResultColumn> names = branches.getFirst().columns();
+        if (isCorrelated && derived.kind() == TableSource.DerivedKind.COMMON) {
+            throw SqlException.unsupported("a WITH query that reads a column of an outer query");
+        }
+        List<ResultColumn> names = renameColumns(branches.getFirst().columns(), derived.columnNames());
         if (branches.stream().anyMatch(branch -> branch.columns().size() != names.size())) {
             throw new SqlException(
                     ErrorCode.UNION_COLUMN_COUNT_MISMATCH,
@@ -73,7 +76,8 @@ sealed interface Relation {
             }
         }
         List<ResultColumn> columns = IntStream.range(0, names.size())
-                .mapToObj(position -> describeColumn(branches, position, planning))
+                .mapToObj(position -> describeColumn(branches, position, planning)
+                        .withName(names.get(position).name()))
                 .toList();
         // A union can repeat a label. Each column then has an alias of its own, by which * expands to it.
         List<Scope.Entry> entries = IntStream.range(0, columns.size())
@@ -96,6 +100,19 @@ sealed interface Relation {
                 entries, new PlanNode.DerivedTable(PlanNode.Append.of(parts), derived.alias()), isCorrelated);
     }
 
+    private static List<ResultColumn> renameColumns(List<ResultColumn> columns, List<String> names) {
+        if (!names.isEmpty() && names.size() != columns.size()) {
+            throw new SqlException(
+                    ErrorCode.COLUMN_LIST_MISMATCH,
+                    "In definition of view, derived table or common table expression, SELECT list and column names list have different column counts");
+        }
+        return names.isEmpty()
+                ? columns
+                : IntStream.range(0, names.size())
+                        .mapToObj(index -> columns.get(index).withName(names.get(index)))
+                        .toList();
+    }
+
     private static boolean isMergedByMysql(TableSource.Derived derived, PlanningContext planning) {
         Statement.Select query = derived.branches().getFirst();
         return derived.branches().size() == 1
@@ -107,7 +124,9 @@ sealed interface Relation {
                 && planning.assignedVariables().isEmpty()
                 && query.items().stream()
                         .noneMatch(item -> item.expression()
-                                .containsNode(node -> node instanceof Node.Aggregate || node.isSubquery()));
+                                .containsNode(node -> node instanceof Node.Aggregate
+                                        || node instanceof Node.WindowCall
+                                        || node.isSubquery()));
     }
 
     /** A column of a table keeps its description outside a union. */

@@ -150,6 +150,7 @@ public final class Scope {
             case Node.ColumnName name -> resolveColumn(name, clause);
             case Node.Aggregate _ ->
                 throw new SqlException(ErrorCode.INVALID_GROUP_FUNCTION_USE, "Invalid use of group function");
+            case Node.WindowCall call -> throw call.createContextError();
             case Node.Call call -> throw SqlException.unsupported("function " + call.name() + " outside an assignment");
             default -> planning.subqueries().bindSubquery(node, this, binder, Evaluator.ColumnValue.NO_SLOT);
         };

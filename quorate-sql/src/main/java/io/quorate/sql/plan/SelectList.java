@@ -92,10 +92,17 @@ record SelectList(List<Statement.SelectItem> items, Scope scope) {
                 .filter(Node.ColumnName.class::isInstance)
                 .map(key -> new Statement.SelectItem(key, ((Node.ColumnName) key).name(), false))
                 .toList();
-        return replaceAliases(
+        Node resolved = replaceAliases(
                 new SelectList(groupColumns, scope).replaceAliases(having, scope::isAmbiguous),
                 column -> scope.isAmbiguous(column)
                         || groupBy.stream().noneMatch(key -> scope.areEquivalent(key, column)));
+        if (resolved.containsNode(Node.WindowCall.class::isInstance)
+                && !having.containsNode(Node.WindowCall.class::isInstance)) {
+            throw new SqlException(
+                    ErrorCode.INVALID_WINDOW_ALIAS_USE,
+                    "You cannot use the alias of an expression containing a window function in HAVING.");
+        }
+        return resolved;
     }
 
     /** Replaces each name that is an alias, and that {@code mayBeAlias} accepts, with the expression of its item. */
@@ -113,6 +120,8 @@ record SelectList(List<Statement.SelectItem> items, Scope scope) {
             case Node.Collate collate ->
                 new Node.Collate(replaceAliases(collate.operand(), mayBeAlias), collate.collation());
             case Node.InSubquery in -> new Node.InSubquery(replaceAliases(in.operand(), mayBeAlias), in.query());
+            case Node.AnySubquery any ->
+                new Node.AnySubquery(replaceAliases(any.operand(), mayBeAlias), any.operator(), any.query());
             case Node.Aggregate aggregate ->
                 new Node.Aggregate(
                         aggregate.name(),

@@ -90,8 +90,10 @@ public final class Subqueries {
         if (planned != null) {
             return planned;
         }
-        if (node instanceof Node.InSubquery && query.selection().limit() != null) {
-            throw SqlException.unsupported("LIMIT in an IN subquery, as in MySQL; put the query in a derived table");
+        if ((node instanceof Node.InSubquery || node instanceof Node.AnySubquery)
+                && query.selection().limit() != null) {
+            throw SqlException.unsupported(
+                    "LIMIT in an IN, ANY or ALL subquery, as in MySQL; put the query in a derived table");
         }
         PlanningContext planning = scope.getPlanning();
         int mark = planning.references().getMark();
@@ -153,6 +155,9 @@ public final class Subqueries {
                 query.from() == null && item.getKind().isString() && Conversions.hasOtherNumericValue(item);
         if (hasOtherNumericValue) {
             column = column.mapEvaluator(Evaluator.Converted::new);
+        }
+        if (node instanceof Node.AnySubquery any) {
+            return AnyComparison.bindComparison(binder.bindNode(any.operand()), any.operator(), column, values);
         }
         if (!(node instanceof Node.InSubquery in)) {
             Expression scalar = reduceValues(values, column.type(), (list, _) -> getOnlyValue(list));

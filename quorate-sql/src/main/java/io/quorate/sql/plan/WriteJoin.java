@@ -1,6 +1,5 @@
 package io.quorate.sql.plan;
 
-import io.quorate.base.ErrorCode;
 import io.quorate.base.SqlException;
 import io.quorate.language.syntax.Node;
 import io.quorate.language.syntax.TableSource;
@@ -119,9 +118,7 @@ public final class WriteJoin {
             return known;
         }
         if (tables.get(tableIndex) instanceof TableSource.Derived derived) {
-            throw new SqlException(
-                    ErrorCode.NON_UPDATABLE_TABLE,
-                    "The target table %s of the %s is not updatable".formatted(derived.alias(), operation));
+            throw SqlException.nonUpdatableTable(derived.alias(), operation);
         }
         long tableId = planning.resolveUserTable((TableSource.Named) tables.get(tableIndex))
                 .getDefinition()

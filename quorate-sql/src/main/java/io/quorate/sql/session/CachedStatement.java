@@ -152,6 +152,9 @@ final class CachedStatement {
     }
 
     private static Plan createPlan(Statement.DataStatement statement, PlanningContext planning, Execution execution) {
+        if (!(statement instanceof Statement.Select)) {
+            planning.binding().recordNeedForJsonTypes();
+        }
         try {
             return switch (statement) {
                 case Statement.Select select -> QueryPlanner.planQuery(select, planning);
