@@ -152,3 +152,8 @@ system, so systemd ran in a namespace on each, and each host ran its own step of
 - After `systemctl stop` on all five hosts, three restarted nodes were verified and writable, so the units keep the witness.
 - The section without systemd failed, because `/run` was not a tmpfs there and the node refused it as a witness directory.
   It now uses the default directory, and passed on one host.
+
+## The design of 0.3.0
+
+**Question for separate machines.** Does a rollout to 120 groups still need no operator, lose nothing and depose no healthy primary, and is every group with a majority writable within 1 s of each fault?
+One machine cannot show that: 600 idle nodes take 20 of its 32 cores, and it has no zone that can be cut off. Hosts with 27 nodes were saturated, so the smallest cluster that can answer has 20 nodes on each of 30 hosts of 8 cores, and four client hosts.
