@@ -327,7 +327,7 @@ public final class Node implements AutoCloseable {
         startAdminServer(
                 routes, checks, createAdminDependencies(checks, migrations, disk, imports, identity, eventReplicator));
         if (options.memoryProfile() == MemoryProfile.STANDARD) {
-            warmUp = resources.register(new WarmUpTask(
+            warmUp = resources.register(WarmUpTask.startForStandardProfile(
                     options.getDataDirectory().getWarmUpDirectory(),
                     migrations::hasUnfinishedMigration,
                     traffic::isBusy));
@@ -341,6 +341,8 @@ public final class Node implements AutoCloseable {
                     promotionBacklog = Deadline.after(PROMOTION_BACKLOG_TIME);
                 }
             });
+        } else {
+            resources.register(WarmUpTask.startForSmallProfile(options.getDataDirectory().getWarmUpDirectory(), store::getAppliedIndex));
         }
     }
 

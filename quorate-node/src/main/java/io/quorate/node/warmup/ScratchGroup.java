@@ -24,7 +24,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class ScratchGroup {
     private static final List<NodeId> IDS = List.of(new NodeId("a"), new NodeId("b"), new NodeId("c"));
-    private static final int ROUND_COUNT = 10;
     private static final int WRITES_PER_EPOCH = 300;
     private static final int PROMOTION_TIMEOUT_MILLIS = 10_000;
 
@@ -43,13 +42,13 @@ final class ScratchGroup {
         }
     }
 
-    /** Returns the last epoch. */
-    static long runPromotions() {
+    /** Runs a switchover and a failover in each of {@code roundCount} rounds, and returns the last epoch. */
+    static long runPromotions(int roundCount) {
         ScratchGroup group = new ScratchGroup();
         group.getProtocol(IDS.getFirst())
                 .createGroup(IDS.stream().collect(Collectors.toMap(id -> id, NodeId::name)), _ -> {});
         RoleState primary = group.runEpochAfter(0);
-        for (int round = 0; round < ROUND_COUNT; round++) {
+        for (int round = 0; round < roundCount; round++) {
             primary = group.runFailover(group.runSwitchover(primary));
         }
         return primary.epoch();

@@ -37,11 +37,24 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The calling thread is the sessions' event loop and the scratch store's apply thread.
  */
-public final class WarmUp {
-    /** Enough executions for the optimizing compiler to compile every method on the path. */
-    private static final int ROUND_COUNT = 8_000;
+final class WarmUp {
+    /** The number of executions, which decides the compiler that a method on the path reaches. */
+    enum Extent {
+        /** For a process without the optimizing compiler, which compiles a method after about 200 calls. */
+        FIRST_TIER(1, 300, 250),
+        OPTIMIZED(10, 8_000, 2_000);
 
-    private static final int SHORT_SESSION_COUNT = 2_000;
+        final int promotionRoundCount;
+        private final int writeRoundCount;
+        private final int sessionCount;
+
+        Extent(int promotionRoundCount, int writeRoundCount, int sessionCount) {
+            this.promotionRoundCount = promotionRoundCount;
+            this.writeRoundCount = writeRoundCount;
+            this.sessionCount = sessionCount;
+        }
+    }
+
     private static final String DRIVER_SETTINGS =
             "SET sql_mode = CONCAT(@@sql_mode, ',STRICT_TRANS_TABLES'), autocommit = 1, NAMES utf8mb4";
 
@@ -84,7 +97,7 @@ public final class WarmUp {
     }
 
     /** Keeps the scratch store in {@code directory}, which it deletes before and afterwards. */
-    public static void runWarmUp(Path directory, boolean includesMigrations, BooleanSupplier isBusy)
+    static void runWarmUp(Path directory, Extent extent, boolean includesMigrations, BooleanSupplier isBusy)
             throws InterruptedException {
         BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
         Directories.deleteRecursively(directory);
@@ -95,8 +108,8 @@ public final class WarmUp {
                     ScratchMigration migration = new ScratchMigration(store, log, directory.resolve("migrations"))) {
                 WarmUp warmUp = new WarmUp(engine, reader, tasks, isBusy);
                 List<Client> clients = warmUp.createTableAndClients();
-                warmUp.runRounds(clients, ROUND_COUNT);
-                warmUp.runShortSessions();
+                warmUp.runRounds(clients, extent.writeRoundCount);
+                warmUp.runShortSessions(extent.sessionCount);
                 for (String statement : includesMigrations ? MIGRATIONS : List.<String>of()) {
                     warmUp.runMigration(migration, statement, clients);
                 }
@@ -132,8 +145,8 @@ public final class WarmUp {
     }
 
     /** Runs what a driver sends on each new connection. After a failover, thousands arrive within a second. */
-    private void runShortSessions() throws InterruptedException {
-        for (int index = 0; index < SHORT_SESSION_COUNT; index++) {
+    private void runShortSessions(int sessionCount) throws InterruptedException {
+        for (int index = 0; index < sessionCount; index++) {
             Client client = openClient(DRIVER_SETTINGS, _ -> new Object[0]);
             runRounds(List.of(client), 1);
             client.statement().close();

@@ -3,6 +3,7 @@ package io.quorate.node.warmup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -17,5 +18,15 @@ class WarmUpTaskTest {
 
         assertThat(elapsed).hasSeconds(expectedSeconds);
         assertThat(hasWaited).isEqualTo(migrationSeconds > 0);
+    }
+
+    @Test
+    void waitsUntilTheGroupHasMoreThanOccasionalWrites() throws InterruptedException {
+        // One entry a second for an hour, and then 20.
+        WarmUpTask.waitForWrites(
+                () -> elapsed.toSeconds() + 19 * Math.max(0, elapsed.toSeconds() - 3600),
+                duration -> elapsed = elapsed.plus(duration));
+
+        assertThat(elapsed).hasSeconds(3605);
     }
 }

@@ -9,13 +9,13 @@ import org.junit.jupiter.api.io.TempDir;
 class WarmUpTest {
     @Test
     void runsTenSwitchoversAndTenFailovers() {
-        assertThat(ScratchGroup.runPromotions()).isGreaterThan(20);
+        assertThat(ScratchGroup.runPromotions(WarmUp.Extent.OPTIMIZED.promotionRoundCount)).isGreaterThan(20);
     }
 
     @Test
     void runsEveryStatementAndMigrationWithoutErrorAndDeletesItsStore(@TempDir Path directory)
             throws InterruptedException {
-        WarmUp.runWarmUp(directory.resolve("warm-up"), true, () -> false);
+        WarmUp.runWarmUp(directory.resolve("warm-up"), WarmUp.Extent.OPTIMIZED, true, () -> false);
         assertThat(directory).isEmptyDirectory();
     }
 }
