@@ -100,6 +100,28 @@ The larger young generation was left out, because idle memory is already over it
 unload classes and compiled code. In a second such run, on hosts that were not saturated, **no unloading** lowered the mean remark
 from 28 to 5 ms, and stalls over 250 ms from 13 to 7. Also skipping periodic collections under load gave 6, so they stay.
 
+## A short warm-up
+
+Small nodes had no warm-up, because the standard one takes many seconds of processor time. In [a fleet](fleet-runs.md#the-design-of-030) the first write then followed a promotion by a median of 0.35 to 1.0 s.
+A new primary linked about 360 classes in its first second, and used 0.95 cores where its predecessor had used 0.45.
+
+They now run 300 rounds of writes instead of 8,000, which is enough for their only compiler, and one switchover and failover. That starts 30 to 60 s after the node, and only once its group has five entries a second.
+So an idle node keeps its memory, and the nodes of a host that returns neither delay their own catch-up nor warm up together.
+
+One run of 120 groups had it in every second block of four groups, on the same hosts and through the same routers. Seconds, as median and worst:
+
+| | Groups | From the candidate to the primary | From there to a write | Gaps over 1 s |
+|---|---|---|---|---|
+| A zone is cut off, without it | 14 | 0.03; 0.88 | 0.15; 0.74 | 2 |
+| **With it** | 11 | 0.02; 0.05 | 0.11; 0.38 | 0 |
+| A zone is killed, without it | 18 | 0.16; 0.85 | 0.32; 0.92 | 7 |
+| **With it** | 18 | 0.08; 0.19 | 0.16; 0.52 | 0 |
+
+Three of the 30 hosts lost a third of their time to other tenants, and most of the long gaps involved one of them, so the worst values overstate the gain.
+
+Two other changes were not made. The [holder of the address space](death-signal.md) would detect a kill up to 0.17 s sooner, but costs each node a process and a slower start, and the silent loss of a zone is the slower case.
+Listing the table files less often than every 20 ms would save a twentieth of a loaded host's time.
+
 ## Idle memory
 
 One replica of an idle group, 20 to 70 s after its start, one run each. The target is 110 MiB.

@@ -342,7 +342,8 @@ public final class Node implements AutoCloseable {
                 }
             });
         } else {
-            resources.register(WarmUpTask.startForSmallProfile(options.getDataDirectory().getWarmUpDirectory(), store::getAppliedIndex));
+            resources.register(WarmUpTask.startForSmallProfile(
+                    options.getDataDirectory().getWarmUpDirectory(), store::getAppliedIndex));
         }
     }
 

@@ -49,7 +49,8 @@ public final class WarmUpTask implements AutoCloseable {
     }
 
     /** Starts the thread, which keeps its files in {@code directory} and works slowly while {@code isBusy} holds. */
-    public static WarmUpTask startForStandardProfile(Path directory, BooleanSupplier isMigrationRunning, BooleanSupplier isBusy) {
+    public static WarmUpTask startForStandardProfile(
+            Path directory, BooleanSupplier isMigrationRunning, BooleanSupplier isBusy) {
         return new WarmUpTask(() -> {
             boolean hasWaited = waitForMigration(isMigrationRunning, Thread::sleep);
             runWarmUp(directory, WarmUp.Extent.OPTIMIZED, !hasWaited, isBusy);
@@ -102,7 +103,8 @@ public final class WarmUpTask implements AutoCloseable {
         } while (appliedIndex.getAsLong() - previousIndex < MIN_ENTRIES_PER_POLL);
     }
 
-    private static void runWarmUp(Path directory, WarmUp.Extent extent, boolean includesMigrations, BooleanSupplier isBusy)
+    private static void runWarmUp(
+            Path directory, WarmUp.Extent extent, boolean includesMigrations, BooleanSupplier isBusy)
             throws InterruptedException {
         ScratchGroup.runPromotions(extent.promotionRoundCount);
         WarmUp.runWarmUp(directory, extent, includesMigrations, isBusy);

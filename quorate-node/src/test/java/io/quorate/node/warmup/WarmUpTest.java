@@ -9,7 +9,8 @@ import org.junit.jupiter.api.io.TempDir;
 class WarmUpTest {
     @Test
     void runsTenSwitchoversAndTenFailovers() {
-        assertThat(ScratchGroup.runPromotions(WarmUp.Extent.OPTIMIZED.promotionRoundCount)).isGreaterThan(20);
+        assertThat(ScratchGroup.runPromotions(WarmUp.Extent.OPTIMIZED.promotionRoundCount))
+                .isGreaterThan(20);
     }
 
     @Test
