@@ -35,7 +35,10 @@ public final class LongCopy implements FaultPlan {
     private static final int UNIT_COUNT = 60;
     private static final int RESTART_INTERVAL = 2;
     private static final int ABSENCE_LENGTH = 10;
-    private static final int PAUSE_START = 43;
+    /** The pause waits for the outages until the later time, because a paused build that is behind cannot catch up. */
+    private static final int EARLIEST_PAUSE_START = 43;
+
+    private static final int LATEST_PAUSE_START = 49;
     private static final int PAUSE_LENGTH = 10;
     private static final int MIN_PRIMARY_RESTART_COUNT = 3;
     /** Every so many restarts, the primary is chosen instead of a random node. */
@@ -71,6 +74,7 @@ public final class LongCopy implements FaultPlan {
     private final Deque<Outage> pendingOutages = new ArrayDeque<>(List.of(Outage.values()));
     private @Nullable NodeObservation absentNode;
     private int absenceEndTime;
+    private int pauseEndTime = Integer.MAX_VALUE;
     private volatile long retentionLimitBytes;
     private volatile boolean isScheduleComplete;
 
@@ -91,7 +95,7 @@ public final class LongCopy implements FaultPlan {
         target.group()
                 .getAdmin()
                 .startPostponedMigration(
-                        MIGRATION_ID, settings.change().getStatement(), computeRate(settings.rowCount(), unit, 0));
+                        MIGRATION_ID, settings.change().getStatement(), computeRate(settings.rowCount(), 0));
         return true;
     }
 
@@ -103,6 +107,7 @@ public final class LongCopy implements FaultPlan {
                 Timing.sleepUntil(startNanos + unit.multipliedBy(time).toNanos());
                 try {
                     if (!hasEnded.getAsBoolean()) {
+                        updatePause(target, time);
                         runStep(target, time);
                     }
                 } catch (OperationException e) {
@@ -155,34 +160,49 @@ public final class LongCopy implements FaultPlan {
     }
 
     /** Returns the row limit at which {@code remainingRows} last from {@code time} until the schedule's end. */
-    static long computeRate(double remainingRows, Duration unit, int time) {
-        int pausedUnitCount = Math.clamp(PAUSE_START + PAUSE_LENGTH - time, 0, PAUSE_LENGTH);
+    private long computeRate(double remainingRows, int time) {
+        return computeRate(remainingRows, unit, time, pauseEndTime);
+    }
+
+    static long computeRate(double remainingRows, Duration unit, int time, int pauseEndTime) {
+        int pausedUnitCount = Math.clamp(pauseEndTime - time, 0, PAUSE_LENGTH);
         long millis = unit.multipliedBy(Math.max(1, UNIT_COUNT - time - pausedUnitCount))
                 .toMillis();
         return Math.max(1, (long) Math.ceil(1000 * remainingRows / (double) millis));
     }
 
     private void runStep(FaultPlan.Target target, int time) {
-        switch (time) {
-            case PAUSE_START -> controlMigration(target, MigrationApi.Action.PAUSE);
-            case PAUSE_START + PAUSE_LENGTH -> controlMigration(target, MigrationApi.Action.RESUME);
-            case UNIT_COUNT -> {
-                controlMigration(target, MigrationApi.Action.COMPLETE);
-                isScheduleComplete = pendingOutages.isEmpty() && absentNode == null;
-            }
-            default -> {
-                if (time % RESTART_INTERVAL == 0) {
-                    restartRandomNode(target, time / RESTART_INTERVAL % PRIMARY_RESTART_PERIOD == 0);
-                } else if (time < UNIT_COUNT) {
-                    correctRate(target, time);
-                }
-            }
-        }
-        if (absentNode != null && time >= absenceEndTime) {
+        if (time == UNIT_COUNT) {
+            controlMigration(target, MigrationApi.Action.COMPLETE);
+            isScheduleComplete = pendingOutages.isEmpty() && absentNode == null && pauseEndTime < time;
+        } else if (time % RESTART_INTERVAL == 0) {
+            restartRandomNode(target, time / RESTART_INTERVAL % PRIMARY_RESTART_PERIOD == 0);
+        } else if (absentNode != null && time >= absenceEndTime) {
             endAbsence(target, absentNode);
-        } else if (time % RESTART_INTERVAL != 0 && time < UNIT_COUNT) {
+        } else if (time < UNIT_COUNT) {
+            correctRate(target, time);
             beginDueOutage(target, time);
         }
+    }
+
+    private void updatePause(FaultPlan.Target target, int time) {
+        if (time == pauseEndTime) {
+            controlMigration(target, MigrationApi.Action.RESUME);
+        } else if (time % RESTART_INTERVAL != 0 && isPauseDue(target, time)) {
+            pauseEndTime = time + PAUSE_LENGTH;
+            controlMigration(target, MigrationApi.Action.PAUSE);
+        }
+    }
+
+    private boolean isPauseDue(FaultPlan.Target target, int time) {
+        return pauseEndTime == Integer.MAX_VALUE
+                && time >= EARLIEST_PAUSE_START
+                && (time >= LATEST_PAUSE_START || (pendingOutages.isEmpty() && waitForAllNodes(target)));
+    }
+
+    private boolean waitForAllNodes(FaultPlan.Target target) {
+        return Timing.pollUntil(
+                unit.dividedBy(2), () -> target.monitor().getNodes().stream().allMatch(NodeObservation::isHealthy));
     }
 
     private void beginDueOutage(FaultPlan.Target target, int time) {
@@ -190,8 +210,7 @@ public final class LongCopy implements FaultPlan {
         if (outage == null || time < outage.earliestTime || absentNode != null) {
             return;
         }
-        if (!Timing.pollUntil(
-                unit.dividedBy(2), () -> target.monitor().getNodes().stream().allMatch(NodeObservation::isHealthy))) {
+        if (!waitForAllNodes(target)) {
             settings.log().accept("step %d: postponed %s until every node has caught up".formatted(time, outage));
             return;
         }
@@ -242,9 +261,9 @@ public final class LongCopy implements FaultPlan {
                 .filter(count -> count > 0)
                 .average()
                 .orElse(settings.rowCount());
-        double initialRate = (double) computeRate(settings.rowCount(), unit, 0);
+        double initialRate = (double) computeRate(settings.rowCount(), unit, 0, Integer.MAX_VALUE);
         long rate = (long) Math.ceil(Math.clamp(
-                (double) computeRate(rowCount * (1 - migration.getMinProgress()), unit, time),
+                (double) computeRate(rowCount * (1 - migration.getMinProgress()), time),
                 initialRate / MAX_RATE_FACTOR,
                 initialRate * MAX_RATE_FACTOR));
         GroupAdmin.tryCommand(() -> target.group()

@@ -14,9 +14,10 @@ class LongCopyTest {
 
     @Test
     void spreadsRemainingRowsOverUnpausedTime() {
-        assertThat(LongCopy.computeRate(3_000_000, MINUTE, 0)).isEqualTo(1000);
-        assertThat(LongCopy.computeRate(420_000, MINUTE, 47)).isEqualTo(1000);
-        assertThat(LongCopy.computeRate(60_000, MINUTE, 59)).isEqualTo(1000);
+        assertThat(LongCopy.computeRate(3_000_000, MINUTE, 0, Integer.MAX_VALUE))
+                .isEqualTo(1000);
+        assertThat(LongCopy.computeRate(420_000, MINUTE, 47, 53)).isEqualTo(1000);
+        assertThat(LongCopy.computeRate(60_000, MINUTE, 59, 53)).isEqualTo(1000);
     }
 
     @Test

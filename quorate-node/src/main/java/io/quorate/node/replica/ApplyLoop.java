@@ -53,6 +53,11 @@ public final class ApplyLoop implements ApplyExecutor, ApplyQueue, AutoCloseable
     /** One task follows a shorter write. After a longer one, tasks get as much time as it took, so that they do not starve. */
     private static final long LONG_WRITE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
+    /** While the node catches up, each task in the first quarter of that time may be followed by such a wait for the next. */
+    private static final long FOLLOW_UP_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+    private static final int FOLLOW_UP_BUDGET_DIVISOR = 4;
+
     private record Task<T extends @Nullable Object>(
             Supplier<T> action, CompletableFuture<T> result, boolean replacesTables) {
         void run() {
@@ -253,6 +258,17 @@ public final class ApplyLoop implements ApplyExecutor, ApplyQueue, AutoCloseable
             if (closed || System.nanoTime() - startNanos >= budgetNanos) {
                 return;
             }
+            if (!reportsLag && System.nanoTime() - startNanos < budgetNanos / FOLLOW_UP_BUDGET_DIVISOR) {
+                waitForFollowUpTask();
+            }
+        }
+    }
+
+    /** A build submits each step after the result of the last, and would otherwise make one for each write of a replay. */
+    private void waitForFollowUpTask() {
+        long endNanos = System.nanoTime() + FOLLOW_UP_NANOS;
+        while (tasks.isEmpty() && endNanos - System.nanoTime() > 0) {
+            LockSupport.parkNanos(this, endNanos - System.nanoTime());
         }
     }
 

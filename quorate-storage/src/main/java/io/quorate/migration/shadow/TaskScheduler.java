@@ -2,6 +2,7 @@ package io.quorate.migration.shadow;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.quorate.migration.pacing.RowLimits;
 import io.quorate.migration.pacing.Throttle.WorkMeter;
 import io.quorate.platform.Directories;
 import io.quorate.store.ReadView;
@@ -75,21 +76,28 @@ final class TaskScheduler {
         List<Pass> passes =
                 Stream.concat(verificationPasses.stream(), Stream.of(pass)).toList();
         while (hasUnrecordedWork(pass)) {
-            advancePasses(passes);
+            advancePasses(passes, isFarBehindLeader());
         }
         catchUp.completeRanges(true);
     }
 
     /** Takes one step of the remaining verification, or waits briefly if there is none. */
     void advanceVerification() throws IOException {
-        advancePasses(verificationPasses);
+        advancePasses(verificationPasses, false);
     }
 
     private static boolean hasUnrecordedWork(Pass pass) {
         return pass.getLimit().isAheadOf(pass.getCompletedFrontier());
     }
 
-    private void advancePasses(List<Pass> passes) throws IOException {
+    /** Repeated tasks would then take the window and the budgets from those that gain on the leader. */
+    private boolean isFarBehindLeader() {
+        long maxRowsPerSecond = environment.throttle().getMaxRowsPerSecond();
+        return maxRowsPerSecond > 0
+                && environment.throttle().getAllowedRowsPerSecond() >= RowLimits.CATCH_UP_FACTOR * maxRowsPerSecond;
+    }
+
+    private void advancePasses(List<Pass> passes, boolean defersRepeated) throws IOException {
         environment.throttle().checkNotCancelled();
         capture.checkNotFailed();
         conflictMonitor.checkNotFailed();
@@ -98,7 +106,7 @@ final class TaskScheduler {
             // Repeated tasks get only the workers that the row limit leaves idle.
             startTasks(passes, false);
         }
-        startTasks(passes, true);
+        startTasks(passes, !defersRepeated);
         catchUp.completeRanges(false);
         releaseFlushedDeletions();
         waitForFinishedTask();
