@@ -56,7 +56,14 @@ so the command also requires that no snapshot has replaced the source's tables. 
 **It was reverted, because it weakened the verification of a backup:** damage that a client overwrites between the checkpoint and the comparison of its range was missed only if it had arisen after the first check. With it, older damage could be missed that way too, unless the copy's indexes show it.
 Comparing the copy's own digest would close that gap. The other nodes would have to compute theirs for the checkpoint's index, by following all row changes as an audit follows keys. That is not built.
 
-## Not changed
+## An early pass under traffic
 
-The background check, and so the comparison of a new primary and of a snapshot's receiver, keep their sample and their pauses. A whole pass under load after each promotion would run while the pacer takes
-the baselines of a migration, and was not measured.
+A promotion or a snapshot requests a pass. In a group with traffic that took the usual 2% of a thread. It now takes up to 20%, and each range is charged to the pacer and the disk scheduler, as in a command. It keeps its sample of lookups.
+
+| Condition | Why |
+|---|---|
+| Two minutes after the promotion, the start or a migration's end | Caches are cold and compactions are due. |
+| No migration is unfinished, even a paused one | It would take the build's budget, and an operator pauses to relieve the group. |
+| Not for a group's first primary | It has no older tables. |
+
+The unit tests cover the schedule. **The rate of such a pass and its effect on clients were not measured.**

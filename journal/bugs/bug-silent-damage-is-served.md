@@ -40,7 +40,7 @@ If every voter reports an open, they all serve during that pass, because it need
 |---|---|---|---|
 | A snapshot's receiver served its source's damage | It refuses reads while the primary compares it with the other nodes, the first range of every index first | 5 s from when it could serve, but at least four steps, and at most 30 s. None with fewer than three members, without a primary, or below group version 4. It stays promotable, behind the ready nodes. | `SnapshotComparisonIT` |
 | With three voters, a damaged node and one snapshot of it overruled the intact node, and replaced it if only values differed | Until a third node has confirmed all of a snapshot, its receiver and one other voter cannot overrule a voter. The finding is `no_majority`. | The marker survives a restart, and ends with the comparison or a later pass | `CopiedMajorityIT`, `RangeVerdictTest` |
-| A new primary was compared at 2% of a thread | After a promotion, or a receiver's unfinished comparison, the rest of the current pass and one whole pass run without pauses | Only while every node serves under 10 requests a second and builds nothing | `CheckPacingTest` |
+| A new primary was compared at 2% of a thread | After a promotion, or a receiver's unfinished comparison, the rest of the current pass and one whole pass run without pauses | Only while every node serves under 10 requests a second and builds nothing. With traffic it takes [up to 20% of a thread](../sequential-check.md#an-early-pass-under-traffic). | `CheckPacingTest` |
 
 A receiver in a group with traffic compares only the first ranges, in a fifth of the time.
 

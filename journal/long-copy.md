@@ -1,0 +1,51 @@
+# Preparing the one-hour long copy
+
+## Problem
+
+The [long copy](separate-machines.md#the-long-copy) had never run for its hour, or on nodes whose table exceeds their memory. The benchmark also lacked parts of its definition.
+
+## The benchmark
+
+| Gap | Change |
+|---|---|
+| No change feed | Debezium's client follows a router's write address, and resumes by GTID set. It keeps one hash for each row, and each old image must match it, so a lost change is found even if a later one overwrites it. The sum of the hashes must equal the table's at the end. |
+| "Memory is flat" was not checked | The 95th percentile of all nodes' resident memory in the last third, over that in the first, is at most 1.15. A node's own trend says little, because it restarts every ten minutes and its role changes. |
+| The load deletes a sixth of the rows before the scan reaches them, so a constant rate ends the copy minutes early | The rate is corrected every two minutes, and the cut-over is postponed until the hour's end. |
+| A failed command, a rollback or a failed verification lost the report | Each is a failed check, and the figures are logged before the verification. |
+| A node that was killed at its memory limit still counted as healthy | It is restarted, and fails a check. |
+| Outages began at fixed times, and could overlap a catch-up, which left no node to restart | Each begins when every node is healthy. The pause waits for them until minute 49. |
+| 64 MiB of retention forced no snapshot in a small run, and ended a feed that was 6 s behind in a large one | The budget is a fifth of the absence's log. |
+
+The last two rows changed the schedule after rehearsals had failed a step. No limit changed.
+
+## The disk
+
+Calculated for 24 GiB, from 264 bytes a row with a tenth for replaced versions, and 10.4 MB of log a second. The reserve is 1.5 GiB.
+
+| Minute | Table, GiB | Files, GiB | Required log, GiB | Left, GiB |
+|---|---|---|---|---|
+| 15, the end of the first absence | 5.1 | 8.5 | 5.8 | 9.7 |
+| 35, as a snapshot's source | 6.0 | 13.5 | 2 | 8.5 |
+| 60 | 7.3 | 16.8, at the limit of 2.3 | 0.1 | 7.1 |
+
+The binary log takes what exceeds four reserves, and yields first. A build pauses only at 1.5 reserves, with that log counted as free, and a receiver deletes its own tables before a snapshot.
+No order of release had to change.
+
+## The feed fell behind
+
+In the first rehearsal on separate machines (8 million rows, 12 minutes, peak load) the feed stayed 17 s behind, and lost more with each fault. The stream's thread used a quarter of a core.
+Peak load is about 25 MB/s of events. Three limits were near that, and all were raised together, so their shares are not known:
+
+- A router's stream had a window of 256 KiB, with two busy event loops in its round trip. The binary log now has 1 MiB. More would delay the other replies on that connection during a catch-up.
+- The node waited for one iteration of its event loop after each 64 KiB, and now after 120.
+- The consumer took half a core of the load generator's machine, and read TLS byte by byte. It now reads whole events on a reader's machine.
+
+## Catching up
+
+In that rehearsal a replay applied 66,000 entries a second, and so gained 36,000: ten minutes of absence need eight more. Apply is the limit, and its profile is flat.
+
+| Finding | Change |
+|---|---|
+| A node without clients still paced its compactions and its download, from a floor that every start resets | After 15 s out of service, compactions are unlimited and other work has at least 128 MiB/s. A mere restart stays paced, because the majority may need its fsyncs at once. |
+| A build made one step on the apply thread for each write of 2 MiB, and used 0.15 to 0.3 cores | While the node catches up, apply waits 1 ms for the next step, for at most a quarter of the write's time. |
+| A snapshot's receiver gained nothing in the merge phase and ended 9.8 points behind. Its repeated verification takes the same window and budgets. | That verification waits while the build is more than three seconds of its limit behind. |
