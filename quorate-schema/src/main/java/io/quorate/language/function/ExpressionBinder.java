@@ -121,8 +121,11 @@ public final class ExpressionBinder {
         if (cast.type().kind().isNumeric()) {
             ParameterDerivation.deriveTypes(cast.operand(), ParameterType.of(cast.type()), binding);
         }
-        return Casts.bindCast(
-                bindNode(cast.operand()),
+        Expression operand = bindNode(cast.operand());
+        if (operand.getKind() == TypeKind.JSON && !Types.isStringLike(cast.type())) {
+            binding.recordNeedForJsonTypes();
+        }
+        return Casts.bindCast(operand,
                 cast.usesConnectionCollation() ? applyConnectionCollation(cast.type()) : cast.type());
     }
 

@@ -1,4 +1,5 @@
 package io.quorate.language.function;
+import java.time.Duration;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -73,9 +74,7 @@ public final class JsonConstruction {
         if (kind.isTemporal()) {
             return operand.mapValue(
                     ColumnType.JSON,
-                    (value, context) -> Text.of('"'
-                            + ValueFormat.format(value, ColumnType.MAX_TEMPORAL_SCALE, context.getTimeZone())
-                            + '"'));
+                    JsonConstruction::quoteTemporal);
         }
         if (!kind.isNumeric()) {
             return Conversions.toStringOf(operand, Collation.UTF8MB4_BIN)
@@ -91,6 +90,14 @@ public final class JsonConstruction {
                             case Double _, Float _ -> JsonText.formatDouble(((Number) value).doubleValue());
                             default -> value.toString();
                         }));
+    }
+
+    private static Text quoteTemporal(Object value, EvaluationContext context) {
+        if (value instanceof Duration time && time.abs().toDays() > 0) {
+            // MySQL prints 100:00:01 as 04:00:01.
+            throw SqlException.unsupported("a TIME of 24 hours or more as a JSON value without CAST");
+        }
+        return Text.of('"' + ValueFormat.format(value, ColumnType.MAX_TEMPORAL_SCALE, context.getTimeZone()) + '"');
     }
 
     /** Returns whether {@code node} becomes {@code true} or {@code false}, and not a number. */
