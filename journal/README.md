@@ -94,6 +94,7 @@ time; the [manual](../README.md#documentation) describes the present. [bugs/](bu
 - [One class admits a statement's tables](statement-admission.md)
 - [The memory of statements](statement-memory.md)
 - [Joins and subqueries](joins.md)
+- [Writes of a join, WITH, windows and digests](sql-extensions.md)
 - [Foreign keys](foreign-keys.md)
 - [Row locks and pending images](sql-locking.md)
 - [Range locks](range-locks.md)
