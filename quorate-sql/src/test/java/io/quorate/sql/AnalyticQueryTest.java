@@ -66,7 +66,8 @@ class AnalyticQueryTest extends EngineTestBase {
     @Test
     void endsMovingFrameWhenKilled() {
         var query = first.startStatement(
-                "SELECT SUM(t0.id) OVER (ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING) FROM " + createProduct(17));
+                "SELECT SUM(id) OVER (ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING) FROM (SELECT t0.id FROM "
+                        + createProduct(17) + ") x");
         assertNoReply(query);
         second.executeAll("KILL QUERY 1");
         assertThat(getSummary(query)).isEqualTo("error 1317");

@@ -125,8 +125,8 @@ public final class ExpressionBinder {
         if (operand.getKind() == TypeKind.JSON && !Types.isStringLike(cast.type())) {
             binding.recordNeedForJsonTypes();
         }
-        return Casts.bindCast(operand,
-                cast.usesConnectionCollation() ? applyConnectionCollation(cast.type()) : cast.type());
+        return Casts.bindCast(
+                operand, cast.usesConnectionCollation() ? applyConnectionCollation(cast.type()) : cast.type());
     }
 
     /** A decimal user variable has the widest type, but is itself shown with the scale of its value. */

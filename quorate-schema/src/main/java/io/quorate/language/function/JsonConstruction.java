@@ -1,5 +1,4 @@
 package io.quorate.language.function;
-import java.time.Duration;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -25,6 +24,7 @@ import io.quorate.schema.value.JsonText;
 import io.quorate.schema.value.Text;
 import io.quorate.schema.value.ValueFormat;
 import java.math.BigDecimal;
+import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -72,9 +72,7 @@ public final class JsonConstruction {
             binding.recordErasedJsonType();
         }
         if (kind.isTemporal()) {
-            return operand.mapValue(
-                    ColumnType.JSON,
-                    JsonConstruction::quoteTemporal);
+            return operand.mapValue(ColumnType.JSON, JsonConstruction::quoteTemporal);
         }
         if (!kind.isNumeric()) {
             return Conversions.toStringOf(operand, Collation.UTF8MB4_BIN)

@@ -28,7 +28,7 @@ final class JsonValueFunction {
     private JsonValueFunction() {}
 
     static Expression bindCall(FunctionCall call) {
- call.binding().recordNeedForJsonTypes();
+        call.binding().recordNeedForJsonTypes();
         Expression source = call.getArgument(0);
         ColumnType type = call.getArgument(2).type();
         Casts.checkTargetType(type);

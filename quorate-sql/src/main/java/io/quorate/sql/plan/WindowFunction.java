@@ -89,7 +89,8 @@ record WindowFunction(ColumnType type, boolean nullable, Body body) {
         List<Expression> operands = binder.bindAll(nodes);
         ColumnType type = Types.findCommonType(operands, binder.getBinding().getConnectionCollation(), name);
         return operands.stream()
-                .map(operand -> Conversions.toDeclaredScale(Conversions.toCommonType(operand, type).mapValue(type, (value, _) -> value)))
+                .map(operand -> Conversions.toDeclaredScale(
+                        Conversions.toCommonType(operand, type).mapValue(type, (value, _) -> value)))
                 .toList();
     }
 
