@@ -23,6 +23,11 @@ public final class CompactionPacer {
     /** In a steady state, the floor is used up for two thirds of the time. */
     private static final int FLOOR_DECAY_RATIO = 2;
 
+    /** A migration lets 8 files accumulate, and 2 arrive during their merge. With more, as after a restart, the floor grows faster. */
+    private static final int BACKLOG_FILE_COUNT = 11;
+
+    private static final int BACKLOG_GROWTH_RATIO = 5;
+
     /** The compactions that a migration has deferred become due together, while the new layout's caches are cold. */
     private static final long MIGRATION_HOLD_NANOS = SECONDS.toNanos(30);
 
@@ -41,8 +46,10 @@ public final class CompactionPacer {
      * @param appliedBytes added to the memtables
      * @param writtenBytes by flushes and compactions
      * @param meanSyncNanos of the log's fsyncs, or 0 if there was none
+     * @param level0FileCount of the keyspace that has the most files waiting for a compaction
      */
-    public record Interval(long lengthNanos, long appliedBytes, long writtenBytes, long meanSyncNanos) {}
+    public record Interval(
+            long lengthNanos, long appliedBytes, long writtenBytes, long meanSyncNanos, int level0FileCount) {}
 
     private double bytesPerSecond = UNLIMITED_BYTES_PER_SECOND;
     private double appliedBytesPerSecond;
@@ -61,7 +68,8 @@ public final class CompactionPacer {
         if (writtenBytesPerSecond < SATURATED_SHARE * bytesPerSecond) {
             saturatedNanos = Math.max(0, saturatedNanos - FLOOR_DECAY_RATIO * lengthNanos);
         } else if (isAtFloor) {
-            saturatedNanos += lengthNanos;
+            boolean isBehind = hasMigration && interval.level0FileCount() >= BACKLOG_FILE_COUNT;
+            saturatedNanos += isBehind ? BACKLOG_GROWTH_RATIO * lengthNanos : lengthNanos;
         }
         boolean isSyncSlow = recordSyncLatency(interval.meanSyncNanos(), lengthNanos);
         remainingHoldNanos = hasMigration ? MIGRATION_HOLD_NANOS : Math.max(0, remainingHoldNanos - lengthNanos);

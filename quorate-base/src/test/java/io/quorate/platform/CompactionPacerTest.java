@@ -20,6 +20,7 @@ class CompactionPacerTest {
     private double backlog;
     private double rate = UNLIMITED_RATE;
     private int slowIntervalCount;
+    private int level0FileCount;
 
     @Test
     void spreadsABurstOnlyDuringAndJustAfterAMigration() {
@@ -39,6 +40,17 @@ class CompactionPacerTest {
         simulateSeconds(35, false);
         assertThat(backlog).isZero();
         assertThat(rate).isEqualTo(UNLIMITED_RATE);
+    }
+
+    @Test
+    void raisesTheFloorFasterWhileLevel0IsBehind() {
+        backlog = 3000;
+        simulateSeconds(12, true);
+        assertThat(rate).isLessThan(45);
+
+        level0FileCount = 11;
+        simulateSeconds(12, true);
+        assertThat(rate).isGreaterThan(128);
     }
 
     @ParameterizedTest
@@ -102,7 +114,8 @@ class CompactionPacerTest {
                     1_000_000_000 / INTERVALS_PER_SECOND,
                     (long) (appliedRate * MIB / INTERVALS_PER_SECOND),
                     (long) (written * MIB),
-                    (long) (meanMillis * 1e6));
+                    (long) (meanMillis * 1e6),
+                    level0FileCount);
             rate = (double) pacer.computeRate(interval, hasMigration) / MIB;
         }
     }

@@ -35,7 +35,7 @@ public record CompactionBacklog(long pendingBytes, int level0FileCount, long lev
     }
 
     /** Returns the largest {@link Keyspace#countUnmergedLevel0Files}, which is cheap to read. */
-    static int countLevel0Files(Database database) {
+    static int countUnmergedLevel0Files(Database database) {
         int maxFileCount = 0;
         for (Keyspace keyspace : database.getKeyspaces().listColumnFamilies()) {
             if (keyspace.tryRetain()) {

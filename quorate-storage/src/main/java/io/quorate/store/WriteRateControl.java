@@ -29,15 +29,19 @@ public final class WriteRateControl implements AutoCloseable {
         }
         try {
             RocksOptions options = database.getOptions();
+            int level0FileCount = CompactionBacklog.countUnmergedLevel0Files(database);
             CompactionPacer.Interval interval = new CompactionPacer.Interval(
-                    lengthNanos, database.getWriter().takeWrittenBytes(), options.takeFileBytes(), meanSyncNanos);
+                    lengthNanos,
+                    database.getWriter().takeWrittenBytes(),
+                    options.takeFileBytes(),
+                    meanSyncNanos,
+                    level0FileCount);
             boolean isUnlimited = isUrgent || isClosed;
             long rate = isUnlimited
                     ? CompactionPacer.UNLIMITED_BYTES_PER_SECOND
                     : pacer.computeRate(interval, hasMigration);
             options.setFileWriteRate(rate);
-            store.getBulkWriteLimiter()
-                    .setLevel0FileCount(isUnlimited ? 0 : CompactionBacklog.countLevel0Files(database));
+            store.getBulkWriteLimiter().setLevel0FileCount(isUnlimited ? 0 : level0FileCount);
             return rate;
         } finally {
             database.release();
