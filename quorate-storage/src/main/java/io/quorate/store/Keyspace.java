@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.MutableColumnFamilyOptions;
@@ -45,6 +46,7 @@ public final class Keyspace extends ReferenceCounted {
 
     private volatile @Nullable InheritedRows inheritedRows;
     private volatile int mergedRunCount;
+    private final LongAdder scanCount = new LongAdder();
 
     Keyspace(Database database, KeyspaceName name, ColumnFamilyHandle handle) {
         database.retain();
@@ -242,6 +244,15 @@ public final class Keyspace extends ReferenceCounted {
 
     void setMergedRunCount(int runCount) {
         mergedRunCount = runCount;
+    }
+
+    /** Counts a read of a key range, which seeks in every sorted run. */
+    void recordScan() {
+        scanCount.increment();
+    }
+
+    long getScanCount() {
+        return scanCount.sum();
     }
 
     String readTextProperty(String property) {

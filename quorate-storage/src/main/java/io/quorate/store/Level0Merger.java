@@ -15,7 +15,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Suspends RocksDB's compactions of one keyspace, and merges each group of flushed files into one sorted run that stays in
  * level 0. An entry is then rewritten once, instead of several times in each level. When the runs exceed their bounds,
- * RocksDB compacts until nothing is due in any level, and the next cycle begins. The caller holds a reference to the
+ * RocksDB compacts until nothing is due in any level, and the next cycle begins. A keyspace that clients scan often
+ * is left to RocksDB, because no filter spares a scan its seek in each run. The caller holds a reference to the
  * keyspace until {@link #close} returns. Thread-safe.
  */
 final class Level0Merger implements AutoCloseable {
@@ -32,10 +33,18 @@ final class Level0Merger implements AutoCloseable {
     /** Level 0 may hold this part of the last level's size. Its compaction needs as much space again. */
     private static final int LEVEL_0_DIVISOR = 10;
 
+    /** From about 250 scans a second, the seeks in the additional runs cost more than the compactions. */
+    static final int MAX_SCANS_PER_UPDATE = 125;
+
+    /** About a minute. Each change of the state makes RocksDB write the options of all keyspaces. */
+    static final int UPDATES_AFTER_SCANS = 120;
+
     private final Keyspace keyspace;
     private final KeyspaceMaintenance maintenance;
     private final BooleanSupplier allowsRun;
     private final Set<String> runFileNames = new HashSet<>();
+    private long lastScanCount;
+    private int remainingScannedUpdateCount;
     private boolean isSuspended;
     private boolean hasResumed;
     private boolean isMerging;
@@ -46,15 +55,16 @@ final class Level0Merger implements AutoCloseable {
         this.allowsRun = allowsRun;
         this.keyspace = keyspace;
         this.maintenance = maintenance;
+        lastScanCount = keyspace.getScanCount();
     }
 
-    /** Call it regularly. It does not wait for a merge. */
+    /** Call it twice a second. It does not wait for a merge. */
     synchronized void updateKeyspace(boolean isSpaceLow) {
         if (isClosed) {
             return;
         }
         int unmergedFileCount = keyspace.countUnmergedLevel0Files();
-        if (isSpaceLow || unmergedFileCount >= MAX_UNMERGED_FILE_COUNT) {
+        if (pollScans() || isSpaceLow || unmergedFileCount >= MAX_UNMERGED_FILE_COUNT) {
             resumeCompactions();
         } else if (!isSuspended) {
             if (!hasResumed
@@ -64,6 +74,16 @@ final class Level0Merger implements AutoCloseable {
         } else if (!isMerging && unmergedFileCount >= FILES_PER_RUN) {
             startMerge();
         }
+    }
+
+    /** Returns whether the keyspace was scanned often in one of the recent updates. */
+    private boolean pollScans() {
+        long previousCount = lastScanCount;
+        lastScanCount = keyspace.getScanCount();
+        remainingScannedUpdateCount = lastScanCount - previousCount > MAX_SCANS_PER_UPDATE
+                ? UPDATES_AFTER_SCANS
+                : Math.max(0, remainingScannedUpdateCount - 1);
+        return remainingScannedUpdateCount > 0;
     }
 
     private void startMerge() {

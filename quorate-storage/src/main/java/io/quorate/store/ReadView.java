@@ -145,7 +145,9 @@ public final class ReadView implements AutoCloseable {
             int maxEntryCount,
             @Nullable BlockReader reader) {
         KeyRange range = new KeyRange(start == null ? new byte[0] : start, end);
-        return version.startScan(getKeyspace(keyspaceId), range, descending, maxEntryCount, reader);
+        Keyspace keyspace = getKeyspace(keyspaceId);
+        keyspace.recordScan();
+        return version.startScan(keyspace, range, descending, maxEntryCount, reader);
     }
 
     /** Like {@link #get}, but neither reads nor fills the row cache. */
@@ -161,6 +163,7 @@ public final class ReadView implements AutoCloseable {
 
     public Cursor openCursor(Keyspace keyspace, byte @Nullable [] start, byte @Nullable [] end, boolean descending) {
         checkOpen();
+        keyspace.recordScan();
         return new Cursor(version, keyspace, start, end, descending, true);
     }
 

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.rocksdb.RocksDBException;
 
 class Level0MergerTest {
@@ -108,6 +109,23 @@ class Level0MergerTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void leavesAKeyspaceToRocksDbWhileItIsScannedOften(boolean usesLookups) throws RocksDBException {
+        scanRows(Level0Merger.MAX_SCANS_PER_UPDATE, usesLookups);
+        merger.updateKeyspace(false);
+        assertThat(areCompactionsSuspended()).isTrue();
+
+        scanRows(Level0Merger.MAX_SCANS_PER_UPDATE + 1, usesLookups);
+        for (int update = 0; update < Level0Merger.UPDATES_AFTER_SCANS; update++) {
+            merger.updateKeyspace(false);
+            assertThat(areCompactionsSuspended()).isFalse();
+        }
+
+        merger.updateKeyspace(false);
+        assertThat(areCompactionsSuspended()).isTrue();
+    }
+
     @Test
     void resumesCompactionsWhenMergesFallBehind() {
         CompletableFuture<Void> release = new CompletableFuture<>();
@@ -150,6 +168,23 @@ class Level0MergerTest {
         fixture.crashAndReopen();
 
         assertThat(fixture.readRows()).isEqualTo(expectedRows);
+    }
+
+    private void scanRows(int scanCount, boolean usesLookups) {
+        long keyspaceId = fixture.getTable().primaryKey().keyspaceId();
+        try (ReadView view = fixture.getStore().openReadView()) {
+            for (int index = 0; index < scanCount; index++) {
+                if (usesLookups) {
+                    var _ = view.startScan(keyspaceId, null, null, false, 1, null);
+                } else {
+                    view.openCursor(keyspaceId, null, null, false).close();
+                }
+            }
+        }
+    }
+
+    private boolean areCompactionsSuspended() throws RocksDBException {
+        return rows.getRocksDb().getOptions(rows.getHandle()).disableAutoCompactions();
     }
 
     private Keyspace findKeyspace(int indexPosition) {
