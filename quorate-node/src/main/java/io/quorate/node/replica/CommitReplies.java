@@ -150,7 +150,8 @@ final class CommitReplies {
         if (commit.isViewMarker()) {
             return true;
         }
-        // The applied index is read second, so that the catalog is not from after the entry, which may have been rejected.
+        // The applied index is read second, so that the catalog is not from after the entry, which may have been
+        // rejected.
         if (!commit.isCertainToApply(apply.getCatalog()) || isApplied(commit)) {
             return false;
         }
