@@ -187,7 +187,7 @@ One run each. Times are median and worst, in seconds.
 | Groups that passed the check | 120 | 120, of which 60 had no load | 120 |
 | Completed writes; reads | 96.3%; 100% | 99.99%; 100% | 99.94%; 100% |
 | Primaries replaced for silence, with no injected fault | 0 | 2 | 0 |
-| Switchovers from hosts that lost over a third of their time, during the faults | 4 | 7, and one that became a failover | 1 |
+| Switchovers from hosts that lost a fifth of their time or more, during the faults | 4 | 8, and one that became a failover | 1 |
 | The zone is cut off: to the promotion | 0.83; 2.5 | 0.52; 2.8 | 0.62; 0.92 |
 | Gap through a router | 1.7; 3.4 | 0.65; 3.5 | 0.73; 1.04 |
 | Gap of direct clients | 1.7; 4.7 | | 1.02; 1.25 |
@@ -195,18 +195,18 @@ One run each. Times are median and worst, in seconds.
 | The zone is killed: gap through a router | 0.83; 1.8 | 0.63; 1.6 | 0.33; 0.77 |
 | Gap of direct clients | 1.1; 2.9 | | 0.47; 0.98 |
 | One primary is killed: worst gap | 1.2 | 0.33 | 0.67 |
-| From a third node's start to a write, worst | 2.4 | 7.2 | 1.1 |
+| From the return of a majority to a write, worst | 2.4 | 7.2 | 1.1 |
 | From a kill to that node's start, with the 1 s | 6.3; 27 | 3.7; 50 | 2.6; 21 |
 
 - **The first run was an overload by mistake, again.** We sized it by requests, but these machines pay for wake-ups: 100 writes/s cost a small primary 0.45 cores and a replica 0.2 to 0.3, in about 1,000 to 1,500 wake-ups a second.
   Two groups never held their 2,000 writes/s, which is nearly all of the missing writes. Even so no healthy primary was deposed, and the four handovers all left one host that had lost over half of its time.
 - Its largest stage came after the promotion, in code that a small replica had never run. That led to [a short warm-up](small-profile.md#a-short-warm-up), which half of the second run's groups had.
-- **The second run's faults began before its tables were loaded.** Both direct clients then waited for their replicas to catch up until the faults had ended, and measured nothing. Its two promotions for silence replaced primaries that had been silent for 0.6 and 1.35 s, on hosts that lost 25 to 40% of their time.
+- **The second run's faults began before its tables were loaded.** Both direct clients then waited for their replicas to catch up until the faults had ended, and measured nothing. Its two promotions for silence replaced primaries that had been stalled for 0.6 and 2.7 s, on hosts that lost 25 to 40% of their time.
 - In the third run nine of the 13 long gaps belong to one direct client, whose host lost 37% of its time just then. A direct client of a light group also polls for the primary only every 200 ms. We left the load generator as it is.
 
 ### What remains
 
 - Detection takes 0.46 s of the second, and up to 0.8 s after a primary has stalled. A shorter timeout [deposes healthy primaries](small-profile.md).
-- After a zone's loss every write needs all three remaining nodes, so one saturated host delays its groups whichever node leads. In the second run a candidate also gave up after 450 ms on such a voter in four groups, and the next attempt added 0.4 to 1.6 s.
+- After a zone's loss every write needs all three remaining nodes, so one saturated host delays its groups whichever node leads. In the second run a candidate also gave up after 450 ms on such a voter in four groups, and the next attempt added 0.4 s or more.
   A candidate with a bare majority could wait longer. That was not built: a voter that is silent for so long has missed the target anyway.
 - A zone whose 200 nodes start at once saturates its hosts for 10 to 30 s. Their groups stay writable, and some nodes that missed a cut-over install a snapshot.

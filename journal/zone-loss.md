@@ -44,3 +44,6 @@ In a second run two groups had a gap of 21 s with no fault and no promotion, whi
 A third cause needs no defect. A group whose third node was killed had no majority until that node had started, which took 11 s on a saturated host, or until the zone returned, after 24 s and a restart. That fits the 30 s.
 
 A node whose host is saturated while its peers' are not is now [ranked last](slow-nodes.md). Equal nodes are still ranked by id: two of three remaining nodes share a zone anyway, and a hash would disagree with 0.2.0.
+
+[Later fleet runs](fleet-runs.md#the-design-of-030) kept their logs. On saturated hosts the largest stage did follow the promotion, and [a warm-up](small-profile.md#a-short-warm-up) shortened it.
+Every gap over 5 s in them belonged to a group whose third node was down.
