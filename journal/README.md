@@ -67,6 +67,7 @@ time; the [manual](../README.md#documentation) describes the present. [bugs/](bu
 
 - [Migration control and the cut-over](migration-control.md)
 - [Validating rows in place of a copy](validation.md)
+- [Raising a DECIMAL's scale without a rewrite](decimal-scale.md)
 - [Instant changes that overtake a build](overtaking.md)
 - [Which nodes build when](build-order.md)
 - [A left-out node that keeps applying](left-out-node.md)

@@ -144,7 +144,7 @@ class MysqlReplicaIT {
     }
 
     @Test
-    void followsAValidationAndAChangeThatOvertakesARewrite() throws Exception {
+    void followsChangesWithoutACopyAndOneThatOvertakesARewrite() throws Exception {
         replica.startAfterGtids(getRouter().readAddress(), readPosition().gtids());
         CLUSTER.executeSql(
                 "g1",
@@ -153,8 +153,10 @@ class MysqlReplicaIT {
                 "CREATE TABLE t (id INT PRIMARY KEY, price DECIMAL(8,2))",
                 "INSERT INTO t VALUES (1, 1.5), (2, 2.5), (3, 3.5)",
                 "ALTER TABLE t ADD stock BIGINT DEFAULT 300",
-                "ALTER TABLE t MODIFY stock SMALLINT NOT NULL, ADD CHECK (id > 0)");
-        String rewrite = "ALTER TABLE t MODIFY price DECIMAL(12,4), ADD priority INT DEFAULT 3";
+                "ALTER TABLE t MODIFY stock SMALLINT NOT NULL, ADD CHECK (id > 0)",
+                "ALTER TABLE t MODIFY price DECIMAL(9,3)",
+                "UPDATE t SET price = 0.125 WHERE id = 2");
+        String rewrite = "ALTER TABLE t MODIFY price DECIMAL(12,4), ADD priority INT DEFAULT 3, ALGORITHM=COPY";
         CLUSTER.runCommand(
                         "migration", "start", rewrite, "--database=shop", "--id=slow", "--postpone-cut-over", "--wait")
                 .assertExitCode(0);

@@ -114,7 +114,9 @@ class LockingIT {
                 "BEGIN",
                 "SELECT * FROM ledger WHERE id = 1 FOR UPDATE");
         CLUSTER.executeSql(
-                "g1", "ALTER TABLE shop.ledger MODIFY amount DECIMAL(12, 2)", "UPDATE shop.ledger SET amount = 0");
+                "g1",
+                "ALTER TABLE shop.ledger MODIFY amount DECIMAL(12, 2), ALGORITHM=COPY",
+                "UPDATE shop.ledger SET amount = 0");
 
         assertSqlError(DEADLOCK, () -> executeSql(connection, "COMMIT"));
     }

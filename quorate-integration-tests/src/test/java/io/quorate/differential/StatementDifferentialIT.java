@@ -163,7 +163,7 @@ class StatementDifferentialIT {
             """
             CREATE DATABASE affected_rows
             USE affected_rows
-            CREATE TABLE t (id INT PRIMARY KEY, amount DECIMAL(8,2), name VARCHAR(20), size ENUM('s', 'm'), KEY (name))
+            CREATE TABLE t (id INT PRIMARY KEY, amount DECIMAL(8,2), name VARCHAR(20), size ENUM('s', 'm'), KEY (name), KEY (amount))
             INSERT INTO t VALUES (1, 1, 'a', 's'), (2, 2, 'b', 'm'), (3, 3, 'c', 's')
             ALTER TABLE t MODIFY amount DECIMAL(10,3)
             ALTER TABLE t MODIFY amount DECIMAL(10,3) NOT NULL

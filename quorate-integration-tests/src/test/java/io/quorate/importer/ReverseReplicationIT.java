@@ -61,7 +61,7 @@ class ReverseReplicationIT {
                     address, shop.readStatus().get("completion_gtids").asString());
             executeSql(
                     target,
-                    "ALTER TABLE orders MODIFY amount DECIMAL(14,4) NOT NULL, ADD priority SMALLINT NOT NULL DEFAULT 0",
+                    "ALTER TABLE orders MODIFY amount DECIMAL(14,4) NOT NULL, ADD priority SMALLINT NOT NULL DEFAULT 0, ALGORITHM=COPY",
                     "INSERT INTO orders VALUES (NULL, 1, 1, 1, 1, NOW(), 'first', NULL, 3)",
                     "UPDATE all_types SET c0 = c0 + 5000");
         }

@@ -1,6 +1,5 @@
 package io.quorate.schema;
 
-import io.quorate.base.ByteReader;
 import io.quorate.schema.codec.ValueCodec;
 import io.quorate.schema.collation.CollationKeys;
 import io.quorate.schema.value.ColumnConversion;
@@ -46,8 +45,7 @@ public record ColumnChange(Column source, Column target) {
 
     /** Requires {@link #hasSameEncoding()}. The value may not fit the target column. */
     Column copyInitialValue() {
-        ByteReader field = new ByteReader(ValueCodec.encodeInitialValue(source));
-        return target.withInitialValue(ValueCodec.readValue(target.type(), field));
+        return target.withInitialValue(ValueCodec.readField(target, ValueCodec.encodeInitialValue(source), 0));
     }
 
     /** Returns whether converting any value that fits, and converting it back, gives the original value. */
@@ -110,7 +108,8 @@ public record ColumnChange(Column source, Column target) {
     KeyEffect getKeyEffect() {
         ColumnType from = source.type();
         ColumnType to = target.type();
-        if (hasSameEncoding()) {
+        // A key has every DECIMAL at the scale of its type.
+        if (hasSameEncoding() && (to.kind() != TypeKind.DECIMAL || to.scale() == from.scale())) {
             boolean hasSameKeys = !from.kind().isText() || CollationKeys.haveSameKeys(from.collation(), to.collation());
             return hasSameKeys ? KeyEffect.SAME_BYTES : KeyEffect.MAY_COLLIDE;
         }
@@ -141,7 +140,10 @@ public record ColumnChange(Column source, Column target) {
         ColumnType from = source.type();
         ColumnType to = target.type();
         return switch (from.kind().getFamily()) {
-            case INTEGER, DECIMAL -> keepsNumericValues() && to.scale() == from.scale();
+            case INTEGER, DECIMAL ->
+                keepsNumericValues()
+                        && to.scale() >= from.scale()
+                        && target.getStoredScale() == source.getStoredScale();
             case FLOAT -> to.kind().isFloatingPoint();
             case DOUBLE, JSON, DATE, TIME, DATETIME, TIMESTAMP ->
                 to.kind() == from.kind() && to.scale() >= from.scale();

@@ -22,6 +22,9 @@ public final class DefinitionCodec {
     /** Adds foreign keys and implicit indexes, at group version 4. It is written only for a table that has one. */
     private static final int FOREIGN_KEY_FORMAT_VERSION = 4;
 
+    /** Adds {@link Column#addedScale}, at group version 4. It is written only for a table that has one. */
+    private static final int ADDED_SCALE_FORMAT_VERSION = 5;
+
     private static final int NO_DEFAULT = 0;
     private static final int CONSTANT_DEFAULT = 1;
     private static final int CURRENT_TIMESTAMP_DEFAULT = 2;
@@ -53,6 +56,9 @@ public final class DefinitionCodec {
     }
 
     private static int selectFormatVersion(TableDefinition table) {
+        if (table.columns().stream().anyMatch(column -> column.addedScale() != 0)) {
+            return ADDED_SCALE_FORMAT_VERSION;
+        }
         if (!table.foreignKeys().isEmpty() || table.indexes().stream().anyMatch(IndexDefinition::isImplicit)) {
             return FOREIGN_KEY_FORMAT_VERSION;
         }
@@ -85,7 +91,7 @@ public final class DefinitionCodec {
     }
 
     public static TableDefinition readTable(ByteReader input) {
-        int version = input.checkFormatVersion("table definition", FOREIGN_KEY_FORMAT_VERSION);
+        int version = input.checkFormatVersion("table definition", ADDED_SCALE_FORMAT_VERSION);
         return new TableDefinition(
                 input.readVarLong(),
                 input.readString(),
@@ -217,6 +223,9 @@ public final class DefinitionCodec {
         output.writeBoolean(column.onUpdateCurrentTimestamp());
         output.writeString(column.comment());
         ValueCodec.writeValue(column.type(), column.initialValue(), output);
+        if (version >= ADDED_SCALE_FORMAT_VERSION) {
+            output.writeVarInt(column.addedScale());
+        }
     }
 
     private static Column readColumn(int version, ByteReader input) {
@@ -229,7 +238,8 @@ public final class DefinitionCodec {
                 readDefault(type, version, input),
                 input.readBoolean(),
                 input.readString(),
-                ValueCodec.readValue(type, input));
+                ValueCodec.readValue(type, input),
+                version >= ADDED_SCALE_FORMAT_VERSION ? input.readVarInt() : 0);
     }
 
     private static ColumnDefault readDefault(ColumnType type, int version, ByteReader input) {

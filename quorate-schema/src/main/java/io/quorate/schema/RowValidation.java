@@ -1,7 +1,12 @@
 package io.quorate.schema;
 
 import static io.quorate.schema.SqlQuoting.quoteIdentifier;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.partitioningBy;
+import static java.util.stream.Collectors.toList;
 
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -10,13 +15,12 @@ public record RowValidation(TableChange change) {
     /** Returns the clause after which a row that fits has other bytes or another primary key, with the reason. */
     public Optional<String> findCopyReason() {
         TableDefinition source = change.source();
-        Stream<String> conversions = change.listColumnChanges()
+        // A rewrite converts these columns too, but they have not caused it.
+        Map<Boolean, List<String>> conversionsByInstant = change.listColumnChanges()
                 .filter(column -> !column.hasSameEncoding())
-                .map(column -> "MODIFY %s %s: the values of %s must be converted"
-                        .formatted(
-                                quoteIdentifier(column.target().name()),
-                                column.target().type().toSql(),
-                                column.source().type().toSql()));
+                .collect(partitioningBy(
+                        column -> InstantScaleChange.isPossible(column, change.target()),
+                        mapping(RowValidation::describeConversion, toList())));
         Stream<String> keyChange = change.getPrimaryKeyEffect() == KeyEffect.SAME_BYTES
                 ? Stream.empty()
                 : Stream.of("PRIMARY KEY: the rows are stored under another key");
@@ -29,9 +33,23 @@ public record RowValidation(TableChange change) {
                 .map(column ->
                         "ADD %s: it has no value for the existing rows".formatted(quoteIdentifier(column.name())));
 
-        return Stream.of(conversions, keyChange, generatedColumns, addedColumns)
+        return Stream.of(
+                        conversionsByInstant.getOrDefault(false, List.of()).stream(),
+                        keyChange,
+                        generatedColumns,
+                        addedColumns,
+                        conversionsByInstant.getOrDefault(true, List.of()).stream())
                 .flatMap(reasons -> reasons)
                 .findFirst();
+    }
+
+    private static String describeConversion(ColumnChange column) {
+        String name = quoteIdentifier(column.target().name());
+        ColumnType from = column.source().type();
+        ColumnType to = column.target().type();
+        return from.equals(to)
+                ? "KEY (%s): the column's scale was raised without a copy, and a key needs one scale".formatted(name)
+                : "MODIFY %s %s: the values of %s must be converted".formatted(name, to.toSql(), from.toSql());
     }
 
     /**

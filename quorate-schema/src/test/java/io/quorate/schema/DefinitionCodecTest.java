@@ -37,7 +37,7 @@ class DefinitionCodecTest {
 
     @Test
     void refusesNewerFormatVersion() {
-        assertThatThrownBy(() -> DefinitionCodec.readTable(new ByteReader(new byte[] {5})))
-                .hasMessageContaining("format version=5, newest supported version=4");
+        assertThatThrownBy(() -> DefinitionCodec.readTable(new ByteReader(new byte[] {6})))
+                .hasMessageContaining("format version=6, newest supported version=5");
     }
 }

@@ -35,7 +35,8 @@ class HiddenKeyIT {
         table.failOver();
         table.executeOnBothTables(COPY_FIRST_ROWS, "DELETE FROM items WHERE id = 3 LIMIT 1");
         table.executeOnBothTables(
-                "ALTER TABLE items MODIFY price DECIMAL(10,3) NOT NULL, ADD rating INT", COPY_FIRST_ROWS);
+                "ALTER TABLE items MODIFY price DECIMAL(10,3) NOT NULL, ADD rating INT, ALGORITHM=COPY",
+                COPY_FIRST_ROWS);
 
         try (Connection connection = table.connectToPrimary()) {
             assertThat(SqlAssertions.queryColumn(

@@ -38,7 +38,7 @@ class LeftOutNodeIT {
             strings = {
                 "ADD UNIQUE INDEX by_zip (zip, code)",
                 "DROP PRIMARY KEY, ADD PRIMARY KEY (zip, id), ADD UNIQUE INDEX by_id (id)",
-                "MODIFY id BIGINT NOT NULL AUTO_INCREMENT, MODIFY price DECIMAL(14,4) NOT NULL"
+                "MODIFY id BIGINT NOT NULL AUTO_INCREMENT, MODIFY price DECIMAL(14,4) NOT NULL, ALGORITHM=COPY"
             })
     void servesTheOldRowsAsAReplicaUntilItHasMergedTheLaterWrites(String change) throws Exception {
         LeftOutResponses responses = observeLeftOutNode(change);
@@ -54,7 +54,7 @@ class LeftOutNodeIT {
 
     @Test
     void installsASnapshotAfterStagingWritesIfItsBuildMakesNoProgress() throws Exception {
-        long servedIndex = leaveOutReplica("MODIFY price DECIMAL(14,4) NOT NULL");
+        long servedIndex = leaveOutReplica("MODIFY price DECIMAL(14,4) NOT NULL, ALGORITHM=COPY");
 
         waitUntil("the node serves the new layout", () -> {
             table.writeRandomRows();

@@ -8,6 +8,7 @@ import io.quorate.cluster.admin.migration.GroupMigration.State;
 import io.quorate.cluster.admin.migration.MigrationApi;
 import io.quorate.log.LogSettings;
 import io.quorate.testing.ClusterFixture;
+import io.quorate.testing.SqlAssertions;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.LinkedHashMap;
@@ -31,6 +32,7 @@ class MigrationChangeIT {
             "DROP KEY by_quantity, RENAME KEY by_code TO by_item_code",
             "MODIFY quantity BIGINT UNSIGNED NOT NULL",
             "MODIFY code VARCHAR(12) NOT NULL, MODIFY price DECIMAL(14,4) NOT NULL",
+            "MODIFY price DECIMAL(14,4) NOT NULL, ALGORITHM=COPY",
             "MODIFY channel ENUM('phone','shop','web') NOT NULL",
             "MODIFY note VARCHAR(16) CHARACTER SET utf8mb4 DEFAULT 'café'",
             "MODIFY code VARCHAR(20) COLLATE utf8mb4_bin NOT NULL",
@@ -112,7 +114,8 @@ class MigrationChangeIT {
 
     @Test
     void keepsOvertakingChangesThroughAFailoverACutOverARevertAndARollback() throws SQLException {
-        String change = "MODIFY price DECIMAL(14,4) NOT NULL, ADD priority INT NOT NULL DEFAULT 3, ADD KEY (priority)";
+        String change =
+                "MODIFY price DECIMAL(14,4) NOT NULL, ADD priority INT NOT NULL DEFAULT 3, ADD KEY (priority), FORCE";
         MigratingTable table = new MigratingTable(CLUSTER, change);
         table.startMigration(change, "--postpone-cut-over");
         table.waitUntilAllNodesAreReady();
@@ -153,6 +156,33 @@ class MigrationChangeIT {
                 .forEach(node -> assertThat(CLUSTER.getProcess(node.id()).getLogFile())
                         .content()
                         .doesNotContain("the build is invalid"));
+    }
+
+    @Test
+    void raisesAScaleAsMetadataAndRewritesItForAKey() throws SQLException {
+        String change = "MODIFY price DECIMAL(14,4) NOT NULL";
+        MigratingTable table = new MigratingTable(CLUSTER, change + ", ALGORITHM=COPY");
+        assertThat(table.runStart(change, "--dry-run")
+                        .parseJson()
+                        .at("/groups/0/method")
+                        .asString())
+                .isEqualTo("metadata");
+        try (Connection writer = table.connectToPrimary()) {
+            SqlAssertions.executeSql(writer, "BEGIN", "UPDATE items SET price = 1.5 WHERE id = 1");
+            table.startMigration(change, "--wait");
+            SqlAssertions.executeSql(writer, "UPDATE items SET price = price + 0.0001 WHERE id = 1", "COMMIT");
+        }
+        table.executeSql("UPDATE expected SET price = 1.5001 WHERE id = 1");
+        table.executeOnBothTables("UPDATE items SET price = -price / 7 WHERE id % 3 = 0");
+        table.writeRandomRows();
+        table.assertEqualsExpected();
+
+        table.runControl("revert");
+        assertThat(table.waitForState(MigrationApi.getRevertId(table.getId()), State.ROLLED_BACK)
+                        .error())
+                .contains("would become");
+        table.executeOnBothTables("ALTER TABLE items ADD KEY by_price (price)");
+        table.assertEqualsExpected();
     }
 
     @Test

@@ -30,7 +30,7 @@ class MigrationControlIT {
     @RegisterExtension
     static final ClusterFixture CLUSTER = new ClusterFixture(1);
 
-    private static final String REWRITE = "MODIFY price DECIMAL(14,4) NOT NULL";
+    private static final String REWRITE = "MODIFY price DECIMAL(14,4) NOT NULL, ALGORITHM=COPY";
     private static final String ADD_UNIQUE = "ADD UNIQUE KEY by_zip (zip)";
     private static final String SLOW_RATE = "--max-rows-per-second=5";
     private static final String POSTPONE = "--postpone-cut-over";

@@ -35,7 +35,7 @@ class MigrationDiskSpaceIT {
     @RegisterExtension
     static final ClusterFixture CLUSTER = new ClusterFixture(1);
 
-    private static final String REWRITE = "MODIFY price DECIMAL(14,4) NOT NULL";
+    private static final String REWRITE = "MODIFY price DECIMAL(14,4) NOT NULL, ALGORITHM=COPY";
     private static final String SLOW_RATE = "--max-rows-per-second=1";
     private static final int REFUSED = 3;
 

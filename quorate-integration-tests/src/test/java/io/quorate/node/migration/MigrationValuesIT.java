@@ -26,7 +26,7 @@ class MigrationValuesIT {
     @RegisterExtension
     static final ClusterFixture CLUSTER = new ClusterFixture(1);
 
-    private static final String REWRITE = "MODIFY price DECIMAL(14,4) NOT NULL";
+    private static final String REWRITE = "MODIFY price DECIMAL(14,4) NOT NULL, ALGORITHM=COPY";
     private static final String POSTPONE = "--postpone-cut-over";
 
     @Test

@@ -28,7 +28,7 @@ class ShadowDamageIT {
     @RegisterExtension
     static final ClusterFixture CLUSTER = new ClusterFixture(1);
 
-    private static final String CHANGE = "MODIFY price DECIMAL(14,4) NOT NULL";
+    private static final String CHANGE = "MODIFY price DECIMAL(14,4) NOT NULL, ALGORITHM=COPY";
 
     @Test
     void neverServesTheDamagedRowsAndRepairsTheNodeAfterTheCutOver() throws Exception {

@@ -38,7 +38,7 @@ class SnapshotBuildIT {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "MODIFY price DECIMAL(14,4) NOT NULL, ADD UNIQUE INDEX by_zip (zip, code)",
+                "MODIFY price DECIMAL(14,4) NOT NULL, ALGORITHM=COPY, ADD UNIQUE INDEX by_zip (zip, code)",
                 "DROP PRIMARY KEY, ADD PRIMARY KEY (zip, id), ADD UNIQUE INDEX by_id (id)"
             })
     void continuesAtTheProgressOfItsSource(String change) throws Exception {
@@ -64,7 +64,7 @@ class SnapshotBuildIT {
 
     @Test
     void cutsOverWithTheReadyBuildOfItsSource() throws Exception {
-        String change = "MODIFY price DECIMAL(14,4) NOT NULL, ADD INDEX by_zip (zip)";
+        String change = "MODIFY price DECIMAL(14,4) NOT NULL, ALGORITHM=COPY, ADD INDEX by_zip (zip)";
         MigratingTable table = new MigratingTable(CLUSTER, change);
         table.startMigration(change, "--postpone-cut-over");
         table.waitUntilAllNodesAreReady();
@@ -77,7 +77,7 @@ class SnapshotBuildIT {
     /** The receiver is down after its installation, which leaves it behind as a long transfer does. */
     @Test
     void makesUpTheProgressThatTheOthersMadeAfterTheCheckpoint() throws Exception {
-        String change = "MODIFY price DECIMAL(14,4) NOT NULL";
+        String change = "MODIFY price DECIMAL(14,4) NOT NULL, ALGORITHM=COPY";
         MigratingTable table = new MigratingTable(CLUSTER, change);
         String replica = CLUSTER.listReplicas(GROUP).getFirst();
         table.startMigration(change, "--max-rows-per-second=1", "--postpone-cut-over");

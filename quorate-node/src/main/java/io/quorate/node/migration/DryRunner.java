@@ -133,12 +133,11 @@ final class DryRunner {
         boolean isForced = spec.revertedId() == null
                 && DdlParser.parseAlterTable(spec.statement(), spec.defaultDatabase())
                         .forcesRewrite();
-        return new RowValidation(new TableChange(plan.source(), plan.target()))
-                .findCopyReason()
-                .orElse(
-                        isForced
-                                ? "ALGORITHM=COPY, FORCE or ENGINE: the change itself needs no copy"
-                                : "the check of its rows: the method validate needs group version 4");
+        return isForced
+                ? "ALGORITHM=COPY, FORCE or ENGINE"
+                : new RowValidation(new TableChange(plan.source(), plan.target()))
+                        .findCopyReason()
+                        .orElse("the check of its rows: the method validate needs group version 4");
     }
 
     /** The scan converts each row with a placeholder for its number, so it cannot find that the last number does not fit. */

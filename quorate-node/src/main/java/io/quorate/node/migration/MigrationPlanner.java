@@ -16,7 +16,6 @@ import io.quorate.migration.MigrationSpec;
 import io.quorate.migration.Migrations;
 import io.quorate.migration.Stage;
 import io.quorate.replication.Member;
-import io.quorate.schema.ConversionVersion;
 import io.quorate.schema.ForeignKeyMode;
 import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.RowIdColumn;
@@ -112,10 +111,10 @@ final class MigrationPlanner {
         }
 
         AlterTable alter = DdlParser.parseAlterTable(spec.statement(), spec.defaultDatabase());
-        ConversionVersion expressionVersion = store.getGroupVersion().getExpressionVersion();
+        GroupVersion groupVersion = store.getGroupVersion();
         return Overtaking.planOvertaking(
                         new TableChange(running.source(), running.target()),
-                        layout -> alter.planChange(layout, time, spec.zone(), expressionVersion))
+                        layout -> alter.planChange(layout, time, spec.zone(), groupVersion))
                 .map(overtaking -> {
                     MigrationPlan plan = new MigrationPlan(
                                     running.layoutVersion(), running.source(), overtaking.source(), 0)
@@ -131,8 +130,7 @@ final class MigrationPlanner {
         TableDefinition current = store.getCatalog().findTable(spec.tableId());
         // A concurrent copy of the request may have completed the change.
         if (current != null && migrations.get().findById(spec.id()).isEmpty()) {
-            new QueuedStatementCheck(store.getGroupVersion().getExpressionVersion())
-                    .checkStatement(spec, current, queue);
+            new QueuedStatementCheck(store.getGroupVersion()).checkStatement(spec, current, queue);
         }
     }
 
@@ -218,11 +216,7 @@ final class MigrationPlanner {
                 return Optional.of(planInverse(spec.revertedId(), source)).filter(target -> !target.equals(source));
             }
             AlterPlan plan = DdlParser.parseAlterTable(spec.statement(), spec.defaultDatabase())
-                    .planChange(
-                            source,
-                            Instant.now(),
-                            spec.zone(),
-                            store.getGroupVersion().getExpressionVersion());
+                    .planChange(source, Instant.now(), spec.zone(), store.getGroupVersion());
             return Optional.of(plan.target()).filter(target -> !target.equals(source) || plan.autoIncrement() != 0);
         } catch (SqlException e) {
             return Optional.empty();
@@ -265,8 +259,8 @@ final class MigrationPlanner {
                             .formatted(spec.database(), spec.table(), spec.id(), source.getQualifiedName()));
         }
         AlterTable alter = DdlParser.parseAlterTable(spec.statement(), spec.defaultDatabase());
-        ConversionVersion expressionVersion = store.getGroupVersion().getExpressionVersion();
-        AlterPlan plan = alter.planChange(RowNumberColumn.removeFrom(source), time, spec.zone(), expressionVersion);
+        GroupVersion groupVersion = store.getGroupVersion();
+        AlterPlan plan = alter.planChange(RowNumberColumn.removeFrom(source), time, spec.zone(), groupVersion);
         checkDatabase(plan.target().database(), spec);
         checkNameIsAvailable(catalog, plan.target());
         checkConstraintNames(source, plan.target());
@@ -290,7 +284,7 @@ final class MigrationPlanner {
                     : RowNumberColumn.addForRowIds(source, spec.id());
             // Other new columns must not get the id of the row number column.
             TableDefinition target = alter.planChange(
-                            RowNumberColumn.removeFrom(numbered), time, spec.zone(), expressionVersion)
+                            RowNumberColumn.removeFrom(numbered), time, spec.zone(), groupVersion)
                     .target();
             if (addsAutoIncrement) {
                 TableDefinition linked = RowNumberColumn.linkAutoIncrementColumn(numbered, target);

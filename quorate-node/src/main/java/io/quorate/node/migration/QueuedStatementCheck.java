@@ -4,10 +4,10 @@ import io.quorate.base.SqlException;
 import io.quorate.migration.Migration;
 import io.quorate.migration.MigrationPlan;
 import io.quorate.migration.MigrationSpec;
-import io.quorate.schema.ConversionVersion;
 import io.quorate.schema.RowNumberColumn;
 import io.quorate.schema.TableDefinition;
 import io.quorate.sql.ddl.DdlParser;
+import io.quorate.store.GroupVersion;
 import java.time.Instant;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -16,7 +16,7 @@ import java.util.SequencedSet;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Refuses a statement that is invalid whichever of the migrations before it complete. */
-record QueuedStatementCheck(ConversionVersion expressionVersion) {
+record QueuedStatementCheck(GroupVersion groupVersion) {
     /** Each earlier migration can double the number of layouts. */
     private static final int MAX_LAYOUT_COUNT = 256;
 
@@ -54,7 +54,7 @@ record QueuedStatementCheck(ConversionVersion expressionVersion) {
     /** ALGORITHM=INSTANT refuses a layout with an unassigned keyspace, so the new indexes get placeholders. */
     private TableDefinition planTarget(MigrationSpec spec, TableDefinition source) {
         return DdlParser.parseAlterTable(spec.statement(), spec.defaultDatabase())
-                .planChange(source, Instant.now(), spec.zone(), expressionVersion)
+                .planChange(source, Instant.now(), spec.zone(), groupVersion)
                 .target()
                 .assignKeyspaceIds(new AtomicLong(Long.MAX_VALUE)::decrementAndGet);
     }

@@ -78,6 +78,10 @@ final class Fields {
         return bytes[offset] > BIG_NEGATIVE && bytes[offset] < BIG_POSITIVE;
     }
 
+    static boolean isString(byte[] bytes, int offset) {
+        return (bytes[offset] & 0xFF) >= EMPTY_STRING;
+    }
+
     static long readLong(byte[] bytes, int offset) {
         int tag = bytes[offset];
         if (tag > LAST_SMALL) {

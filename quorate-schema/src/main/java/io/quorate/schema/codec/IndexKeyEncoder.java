@@ -42,6 +42,9 @@ public final class IndexKeyEncoder {
         List<Column> indexedColumns = indexes.stream()
                 .flatMap(index -> table.getIndexColumns(index).stream())
                 .toList();
+        if (indexedColumns.stream().anyMatch(column -> column.addedScale() != 0)) {
+            throw new IllegalArgumentException("an index has a column with an added scale: table=" + table.name());
+        }
         row = new ParsedRow(table, RowCodec.countFields(indexedColumns));
     }
 

@@ -76,6 +76,6 @@ final class ParsedRow {
 
     @Nullable
     Object readValue(Column column) {
-        return ValueCodec.readValue(column.type(), bytes, offsets[column.id()]);
+        return ValueCodec.readField(column, bytes, offsets[column.id()]);
     }
 }

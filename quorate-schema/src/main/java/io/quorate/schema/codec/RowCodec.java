@@ -43,7 +43,7 @@ public final class RowCodec {
             if (position < 0) {
                 output.writeByte(Fields.NULL);
             } else {
-                ValueCodec.writeValue(columns[position].type(), values[position], output);
+                ValueCodec.writeField(columns[position], values[position], output);
             }
         }
     }
@@ -64,8 +64,7 @@ public final class RowCodec {
             boolean isStored = fieldOffset < offset + length;
             if (position >= 0 && (selected == null || selected[position])) {
                 Column column = columns[position];
-                values[position] =
-                        isStored ? ValueCodec.readValue(column.type(), row, fieldOffset) : column.initialValue();
+                values[position] = isStored ? ValueCodec.readField(column, row, fieldOffset) : column.initialValue();
             }
             if (isStored) {
                 fieldOffset = Fields.skipField(row, fieldOffset);

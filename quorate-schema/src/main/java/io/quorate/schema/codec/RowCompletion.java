@@ -71,7 +71,7 @@ final class RowCompletion {
         for (ComputedField field : fields) {
             reportReplacement(field, sourceRow, values[field.position]);
             convertedRow.copyFields(nextId, field.column.id(), output);
-            ValueCodec.writeValue(field.column.type(), values[field.position], output);
+            ValueCodec.writeField(field.column, values[field.position], output);
             nextId = field.column.id() + 1;
         }
         convertedRow.copyFields(nextId, fieldCount, output);

@@ -227,6 +227,7 @@ public final class RowConverter {
         }
 
         return FieldConversion.findFor(source.type(), target.type())
+                .filter(_ -> source.addedScale() == 0 && target.addedScale() == 0)
                 .<Step>map(conversion -> new ConvertField(conversion, general))
                 .orElse(general);
     }
@@ -349,7 +350,7 @@ public final class RowConverter {
     }
 
     private void convertValue(ConvertValue convert, ByteWriter output) {
-        ValueCodec.writeValue(convert.target.type(), readConvertedValue(convert), output);
+        ValueCodec.writeField(convert.target, readConvertedValue(convert), output);
     }
 
     private @Nullable Object readConvertedValue(ConvertValue convert) {

@@ -44,9 +44,26 @@ public final class ValueCodec {
         }
     }
 
+    /** Like {@link #writeValue}, for a field of a row. */
+    static void writeField(Column column, @Nullable Object value, ByteWriter output) {
+        if (column.addedScale() == 0 || value == null) {
+            writeValue(column.type(), value, output);
+        } else {
+            RescaledDecimals.writeValue(column, (BigDecimal) value, output);
+        }
+    }
+
+    /** Reads a field of a row. */
+    public static @Nullable Object readField(Column column, byte[] bytes, int offset) {
+        return column.addedScale() == 0 || bytes[offset] == Fields.NULL
+                ? readValue(column.type(), bytes, offset)
+                : RescaledDecimals.readValue(column, bytes, offset);
+    }
+
+    /** Returns the field that a row lacks if it was written before {@code column} was added. */
     public static byte[] encodeInitialValue(Column column) {
         ByteWriter output = new ByteWriter(16);
-        writeValue(column.type(), column.initialValue(), output);
+        writeField(column, column.initialValue(), output);
         return output.toByteArray();
     }
 

@@ -9,6 +9,7 @@ import io.quorate.schema.ColumnChange;
 import io.quorate.schema.ColumnDefault;
 import io.quorate.schema.ConversionVersion;
 import io.quorate.schema.IndexDefinition;
+import io.quorate.schema.InstantScaleChange;
 import io.quorate.schema.RowIdColumn;
 import io.quorate.schema.TableChange;
 import io.quorate.schema.TableDefinition;
@@ -16,6 +17,7 @@ import io.quorate.schema.TypeKind;
 import io.quorate.schema.value.Coercion;
 import io.quorate.schema.value.ColumnConversion;
 import io.quorate.schema.value.Temporals;
+import io.quorate.store.GroupVersion;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -61,6 +63,17 @@ public record AlterTable(TableName table, TableClauses clauses) implements DdlSt
         return planChange(source, now, zone, ConversionVersion.V2);
     }
 
+    /** Plans a change that raises no scale without a rewrite. */
+    public AlterPlan planChange(TableDefinition source, Instant now, ZoneId zone, ConversionVersion expressionVersion) {
+        return planChange(source, now, zone, expressionVersion, false);
+    }
+
+    /** Plans the change for a group at {@code groupVersion}. */
+    public AlterPlan planChange(TableDefinition source, Instant now, ZoneId zone, GroupVersion groupVersion) {
+        return planChange(
+                source, now, zone, groupVersion.getExpressionVersion(), groupVersion.isAtLeast(GroupVersion.V4));
+    }
+
     /**
      * Applies the statement to {@code source}. The result depends only on the arguments.
      *
@@ -68,7 +81,12 @@ public record AlterTable(TableName table, TableClauses clauses) implements DdlSt
      * @param zone the time zone of TIMESTAMP defaults and of {@code now}
      * @param expressionVersion the version of new generated columns and CHECK constraints
      */
-    public AlterPlan planChange(TableDefinition source, Instant now, ZoneId zone, ConversionVersion expressionVersion) {
+    private AlterPlan planChange(
+            TableDefinition source,
+            Instant now,
+            ZoneId zone,
+            ConversionVersion expressionVersion,
+            boolean mayRaiseScale) {
         clauses.findOtherEngine().ifPresent(engine -> {
             throw SqlException.unsupported("ENGINE=" + engine);
         });
@@ -94,8 +112,10 @@ public record AlterTable(TableName table, TableClauses clauses) implements DdlSt
                 .toList();
         TableDefinition checked = ForeignKeyListEditor.alterKeys(
                 source, CheckListEditor.alterChecks(source, edited.withColumns(completedColumns), clauses), clauses);
+        TableChange change =
+                new TableChange(source, ExpressionVersions.assignVersion(checked, source, expressionVersion));
         TableDefinition target = new TableChange(
-                        source, ExpressionVersions.assignVersion(checked, source, expressionVersion))
+                        source, InstantScaleChange.planColumns(change, forcesRewrite(), mayRaiseScale))
                 .planTarget(forcesRewrite());
         // A table of an earlier release can already have such a key.
         if (TableValidator.hasInvisibleCandidateKey(target) && !TableValidator.hasInvisibleCandidateKey(source)) {

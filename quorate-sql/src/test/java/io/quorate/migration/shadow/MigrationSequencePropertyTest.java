@@ -149,7 +149,8 @@ class MigrationSequencePropertyTest {
     private MigrationPlan planRandomChange(RandomAlterations alterations) {
         try {
             AlterPlan plan = DdlParser.parseAlterTable(alterations.generateStatement(getTable()), TestNode.DATABASE)
-                    .planChange(getTable(), TIME, ZoneOffset.UTC);
+                    .planChange(
+                            getTable(), TIME, ZoneOffset.UTC, node.getStore().getGroupVersion());
             MigrationPlan planned = createPlan(plan.target(), plan.autoIncrement());
             boolean isSkipped = ((prefersValidation && planned.getMethod() != MigrationPlan.Method.VALIDATE)
                             || (overtakes && !planned.buildsKeyspaces()))
