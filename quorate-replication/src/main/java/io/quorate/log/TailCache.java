@@ -59,14 +59,15 @@ final class TailCache {
 
     /**
      * Evicts a quarter of the capacity at a time, because each eviction moves the remaining references. A large entry
-     * stays until it is applied, because apply and each replica would otherwise load a copy of their own.
+     * stays until it is applied, because apply and each replica would otherwise load a copy of their own. So do the
+     * unapplied entries before it, which can be in the same frame on disk.
      */
     void evictThrough(long durableIndex, long appliedIndex) {
-        Long retainedIndex = largeIndexes.higher(appliedIndex);
+        boolean hasUnappliedLargeEntry = largeIndexes.higher(appliedIndex) != null;
         while (byteCount > capacityBytes) {
-            long lastIndex = retainedIndex == null || byteCount > MAX_RETAINED_BYTES
+            long lastIndex = !hasUnappliedLargeEntry || byteCount > MAX_RETAINED_BYTES
                     ? durableIndex
-                    : Math.min(durableIndex, retainedIndex - 1);
+                    : Math.min(durableIndex, appliedIndex);
             if (lastIndex < firstIndex) {
                 return;
             }
