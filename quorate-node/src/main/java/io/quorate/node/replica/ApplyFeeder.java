@@ -52,6 +52,7 @@ final class ApplyFeeder {
 
     private long largeBatchBytes;
     private long largeBatchEndNanos;
+    private long appliedPartCount;
 
     private volatile long commitIndex;
     private volatile @Nullable CommitTime oldestCommitTime;
@@ -101,6 +102,18 @@ final class ApplyFeeder {
         return nanoClock.getAsLong() - largeBatchEndNanos < 0;
     }
 
+    /** Each part that apply completes restarts the time of the large batch, so only a stall ends it, and not a slow processor. */
+    void recordApplyProgress(long partCount) {
+        if (partCount != appliedPartCount && apply.getAppliedIndex() < largeBatchIndex) {
+            restartLargeBatchTime();
+        }
+        appliedPartCount = partCount;
+    }
+
+    private void restartLargeBatchTime() {
+        largeBatchEndNanos = nanoClock.getAsLong() + largeBatchBytes * LARGE_BATCH_NANOS_PER_BYTE;
+    }
+
     void advanceCommitIndex(long index) {
         commitIndex = index;
         long nanos = nanoClock.getAsLong();
@@ -147,7 +160,7 @@ final class ApplyFeeder {
                 && apply.getAppliedIndex() >= largeBatchIndex) {
             largeBatchIndex = queuedIndex;
             largeBatchBytes = byteCount;
-            largeBatchEndNanos = nanoClock.getAsLong() + byteCount * LARGE_BATCH_NANOS_PER_BYTE;
+            restartLargeBatchTime();
         }
         Queue<PendingCommit> commits =
                 replies.takeCommits(queuedIndex, isLagExpected() ? Duration.ZERO : measureApplyLag());

@@ -269,7 +269,9 @@ public final class ReplicationDriver implements AutoCloseable {
     private int pollProtocol() {
         long appliedIndex = applyLoop.getAppliedIndex();
         protocol.onApplied(appliedIndex);
-        protocol.onApplyProgress(applyLoop.getPartCount());
+        long partCount = applyLoop.getPartCount();
+        protocol.onApplyProgress(partCount);
+        feeder.recordApplyProgress(partCount);
         log.setAppliedIndex(appliedIndex);
         state.pollReadRefusal();
         pollReadiness();

@@ -55,6 +55,18 @@ class ApplyFeederTest {
     }
 
     @Test
+    void acknowledgesWritesBehindALargeEntryWhileItsPartsAreApplied() {
+        commitWrite(LARGE_BYTES, 0);
+        nowMillis = 1500;
+        feeder.recordApplyProgress(1);
+        commitWrite(SMALL_BYTES, 3400);
+        feeder.recordApplyProgress(1);
+        commitWrite(SMALL_BYTES, 3600);
+
+        assertThat(acknowledgedIndexes).containsExactly(2L, 3L);
+    }
+
+    @Test
     void boundsTheAcknowledgedBytesBehindALargeEntry() {
         commitWrite(LARGE_BYTES, 0);
         commitWrite(LARGE_BYTES, 10);
