@@ -55,6 +55,24 @@ class PromotionScenarioTest extends GroupScenario {
     }
 
     @Test
+    void toleratesLongerAnnouncedPauseAfterRepeatedPauses() {
+        int promotionCount = group.checker.getPromotionCount();
+        n1.execute(process -> process.protocol.setLongPauseExpected(true));
+        for (int pauseMillis : new int[] {400, 700, 3000}) {
+            group.scheduler.runFor(100);
+            n1.process.pause();
+            group.scheduler.runFor(pauseMillis);
+            n1.process.resume();
+            commitWrites(1);
+        }
+        assertThat(group.checker.getPromotionCount()).isEqualTo(promotionCount);
+
+        n1.process.pause();
+
+        assertThat(measureMillis(() -> commitWrites(1))).isLessThan(4100);
+    }
+
+    @Test
     void appliesRequiredPayloadBeforeServing() {
         long epochStartIndex = group.checker.getCommitIndex() + 1;
         group.requiredPayloads.add(WriteKind.PLAIN.createPayload(0));
