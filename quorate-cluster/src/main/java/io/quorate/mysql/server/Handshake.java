@@ -146,6 +146,7 @@ public final class Handshake implements CommandHandler {
     private void handleHandshakeResponse(Packet packet) {
         boolean encrypted = findTlsHandler() != null;
         if (!encrypted && LoginRequest.isTlsRequest(packet)) {
+            requireNonNull(loginQueue).recordTlsStart(queueEntry);
             connection.startTls(settings.tlsContext().get());
         } else if (encrypted || clientAddress.isLoopbackAddress()) {
             sendChallenge(LoginRequest.readHandshakeResponse(packet));

@@ -16,8 +16,14 @@ import java.util.concurrent.TimeUnit;
 final class LoginQueue {
     static final int MAX_RUNNING_COUNT = 16;
 
-    /** A login counts for at most this long, so distant or silent clients leave a loop 800 logins a second. */
+    /** A greeting counts for at most this long, so silent clients leave a loop 800 logins a second. */
     static final Duration SLOT_TIMEOUT = Duration.ofMillis(20);
+
+    /**
+     * A TLS handshake counts for at most this long. It costs the client several times as much as the node, and further
+     * greetings would delay the requests of that client's open connections behind its handshakes.
+     */
+    static final Duration TLS_SLOT_TIMEOUT = Duration.ofMillis(100);
 
     /** The connection phase of one client. */
     interface Entry {
@@ -37,6 +43,12 @@ final class LoginQueue {
         startLogins();
     }
 
+    /** Counts the login from now on, also beyond the limit and after the timeout of its greeting. */
+    void recordTlsStart(Entry entry) {
+        waitingEntries.remove(entry);
+        occupySlot(entry, TLS_SLOT_TIMEOUT);
+    }
+
     /** Call it when the login has succeeded or its connection has closed. Ignores an entry that is not in the queue. */
     void removeEntry(Entry entry) {
         waitingEntries.remove(entry);
@@ -50,9 +62,16 @@ final class LoginQueue {
     private void startLogins() {
         while (timeoutsByRunningEntry.size() < MAX_RUNNING_COUNT && !waitingEntries.isEmpty()) {
             Entry entry = waitingEntries.removeFirst();
-            timeoutsByRunningEntry.put(
-                    entry, eventLoop.schedule(() -> removeEntry(entry), SLOT_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS));
+            occupySlot(entry, SLOT_TIMEOUT);
             entry.sendGreeting();
+        }
+    }
+
+    private void occupySlot(Entry entry, Duration timeout) {
+        Future<?> previousTimeout = timeoutsByRunningEntry.put(
+                entry, eventLoop.schedule(() -> removeEntry(entry), timeout.toNanos(), TimeUnit.NANOSECONDS));
+        if (previousTimeout != null) {
+            previousTimeout.cancel(false);
         }
     }
 }

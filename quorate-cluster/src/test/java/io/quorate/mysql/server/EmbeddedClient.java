@@ -22,7 +22,9 @@ public final class EmbeddedClient {
     private final EmbeddedChannel channel = new EmbeddedChannel();
 
     public EmbeddedClient(InetAddress address, ListenerLimits limits, LoginHandler loginHandler) {
-        this(address, limits, loginHandler, LoginQueue::new);
+        this(address, limits, loginHandler, LoginQueue::new, () -> {
+            throw SqlException.unsupported("TLS");
+        });
     }
 
     /** {@code queueFactory} receives this client's event loop. */
@@ -30,12 +32,10 @@ public final class EmbeddedClient {
             InetAddress address,
             ListenerLimits limits,
             LoginHandler loginHandler,
-            Function<EventLoop, LoginQueue> queueFactory) {
+            Function<EventLoop, LoginQueue> queueFactory,
+            Supplier<SslContext> tlsContext) {
         LoginQueue queue = queueFactory.apply(channel.eventLoop());
-        Supplier<SslContext> noTls = () -> {
-            throw SqlException.unsupported("TLS");
-        };
-        ConnectionInitializer.Settings settings = new ConnectionInitializer.Settings(0, limits, noTls, loginHandler);
+        ConnectionInitializer.Settings settings = new ConnectionInitializer.Settings(0, limits, tlsContext, loginHandler);
         channel.pipeline()
                 .addLast(new ClientConnection(
                         channel, "test", limits, connection -> new Handshake(connection, address, 1, settings, queue)))

@@ -4,15 +4,20 @@ import static io.quorate.mysql.server.LoginQueue.MAX_RUNNING_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import io.quorate.mysql.Packet;
 import io.quorate.mysql.PacketWriter;
 import io.quorate.mysql.Responses;
 import io.quorate.mysql.auth.Greeting;
 import io.quorate.mysql.auth.LoginRequest;
 import java.net.InetAddress;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -21,9 +26,12 @@ class LoginQueueTest {
     private final LoginQueue queue = new LoginQueue(clock.eventLoop());
     private final ListenerLimits limits = new ListenerLimits(1000, 100_000);
     private List<EmbeddedClient> runningClients;
+    private SslContext tlsContext;
 
     @BeforeEach
-    void fillSlots() {
+    void fillSlots() throws SSLException {
+        // No handshake completes, so the context needs no key.
+        tlsContext = SslContextBuilder.forClient().sslProvider(SslProvider.JDK).build();
         clock.freezeTime();
         runningClients = connectClients(MAX_RUNNING_COUNT);
     }
@@ -57,13 +65,28 @@ class LoginQueueTest {
     void silentClientsDelayOthersOnlyUntilTheTimeoutAndMayStillLogIn() {
         List<EmbeddedClient> waiting = connectClients(MAX_RUNNING_COUNT + 1);
 
-        clock.advanceTimeBy(LoginQueue.SLOT_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
-        clock.runScheduledPendingTasks();
+        advanceClock(LoginQueue.SLOT_TIMEOUT);
 
         assertThat(countGreetings(waiting)).isEqualTo(MAX_RUNNING_COUNT);
         assertThat(runningClients.getFirst().sendLogin("user", "password", "").getType())
                 .isEqualTo(Responses.OK);
         assertThat(waiting.getLast().pollPacket()).isNull();
+    }
+
+    @Test
+    void tlsHandshakesThatStartAfterTheTimeoutDelayFurtherGreetings() {
+        advanceClock(LoginQueue.SLOT_TIMEOUT);
+        PacketWriter out = new PacketWriter();
+        LoginRequest.create(Greeting.create(1), "user", "password", "").writeTlsRequest(out.setSequenceId(1));
+        byte[] tlsRequest = out.drainBytes();
+        runningClients.forEach(client -> client.sendBytes(tlsRequest));
+        List<EmbeddedClient> waiting = connectClients(1);
+
+        advanceClock(LoginQueue.TLS_SLOT_TIMEOUT.minusMillis(1));
+        assertThat(countGreetings(waiting)).isZero();
+
+        advanceClock(Duration.ofMillis(1));
+        assertThat(countGreetings(waiting)).isOne();
     }
 
     @Test
@@ -81,12 +104,18 @@ class LoginQueueTest {
         assertThat(client.pollPacket()).isNull();
     }
 
+    private void advanceClock(Duration duration) {
+        clock.advanceTimeBy(duration.toNanos(), TimeUnit.NANOSECONDS);
+        clock.runScheduledPendingTasks();
+    }
+
     private List<EmbeddedClient> connectClients(int count) {
         return Stream.generate(() -> new EmbeddedClient(
                         InetAddress.getLoopbackAddress(),
                         limits,
                         (handshake, _, _) -> handshake.acceptLogin(""),
-                        _ -> queue))
+                        _ -> queue,
+                        () -> tlsContext))
                 .limit(count)
                 .toList();
     }
