@@ -18,7 +18,7 @@ public final class AdmissionControl {
      * Up to this many clients that each wait for their reply are only slowed down, however fast they send. A node cannot
      * tell such a bulk load from an application whose pool overflows (journal/admission-control.md).
      */
-    static final int DEFAULT_MAX_CONCURRENCY = 2048;
+    static final int DEFAULT_MAX_CONCURRENCY = 2560;
 
     /** After a start or a promotion, a node has cold code and caches, and the backlog of the clients that waited for it. */
     private static final Duration WARM_UP_TIME = Duration.ofSeconds(15);

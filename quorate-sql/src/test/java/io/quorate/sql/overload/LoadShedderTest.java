@@ -93,7 +93,7 @@ class LoadShedderTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {500, 1200, 2000})
+    @ValueSource(ints = {500, 1200, 2000, 2400})
     void refusesNothingFromAClosedLoopOfFewConnections(int loaderCount) {
         connectionCount = loaderCount;
         runLoad(0.1, 1000);
