@@ -35,7 +35,8 @@ public final class EmbeddedClient {
             Function<EventLoop, LoginQueue> queueFactory,
             Supplier<SslContext> tlsContext) {
         LoginQueue queue = queueFactory.apply(channel.eventLoop());
-        ConnectionInitializer.Settings settings = new ConnectionInitializer.Settings(0, limits, tlsContext, loginHandler);
+        ConnectionInitializer.Settings settings =
+                new ConnectionInitializer.Settings(0, limits, tlsContext, loginHandler);
         channel.pipeline()
                 .addLast(new ClientConnection(
                         channel, "test", limits, connection -> new Handshake(connection, address, 1, settings, queue)))

@@ -2,6 +2,8 @@ package io.quorate.node.peer;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import io.netty.util.concurrent.FastThreadLocal;
 import io.quorate.replication.message.MessageCodec;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -14,10 +16,14 @@ import java.util.concurrent.TimeUnit;
 final class FrameWriter {
     static final int SLICE_BYTES = 512 << 10;
 
+    private static final FastThreadLocal<SliceScheduler> SCHEDULERS = new FastThreadLocal<>();
+
+    private record QueuedFrame(ByteBuf bytes, long number) {}
+
     private final Channel channel;
     private final Runnable progressListener;
     /** The unsent part of a large frame, and the frames that follow it. */
-    private final Queue<ByteBuf> backlog = new ArrayDeque<>();
+    private final Queue<QueuedFrame> backlog = new ArrayDeque<>();
 
     private long backlogBytes;
     private boolean flushNeeded;
@@ -38,11 +44,15 @@ final class FrameWriter {
             flushNeeded = true;
             return;
         }
-        if (backlog.isEmpty()) {
+        backlog.add(new QueuedFrame(
+                frame,
+                frame.readableBytes() <= SLICE_BYTES
+                        ? SliceScheduler.FIRST_FRAME_NUMBER
+                        : getScheduler().allocateFrameNumber()));
+        backlogBytes += frame.readableBytes();
+        if (backlog.size() == 1) {
             scheduleSlice();
         }
-        backlog.add(frame);
-        backlogBytes += frame.readableBytes();
     }
 
     void flushFrames() {
@@ -52,13 +62,27 @@ final class FrameWriter {
         }
     }
 
-    /** A scheduled task, unlike an executed one, lets the event loop read its sockets first. */
+    private SliceScheduler getScheduler() {
+        SliceScheduler scheduler = SCHEDULERS.getIfExists();
+        if (scheduler == null) {
+            EventLoop eventLoop = channel.eventLoop();
+            // A scheduled task, unlike an executed one, lets the event loop read its sockets first.
+            scheduler = new SliceScheduler(
+                    task -> {
+                        var _ = eventLoop.schedule(task, 0, TimeUnit.NANOSECONDS);
+                    },
+                    System::nanoTime);
+            SCHEDULERS.set(scheduler);
+        }
+        return scheduler;
+    }
+
     private void scheduleSlice() {
-        var _ = channel.eventLoop().schedule(this::writeSlice, 0, TimeUnit.NANOSECONDS);
+        getScheduler().addSlice(backlog.element().number(), this::writeSlice);
     }
 
     private void writeSlice() {
-        ByteBuf frame = backlog.element();
+        ByteBuf frame = backlog.element().bytes();
         if (frame.readerIndex() > 0) {
             progressListener.run();
         }
@@ -66,8 +90,8 @@ final class FrameWriter {
         backlogBytes -= slice.readableBytes();
         channel.writeAndFlush(slice).addListener(result -> {
             while (!backlog.isEmpty()
-                    && !(result.isSuccess() && backlog.element().isReadable())) {
-                backlog.remove().release();
+                    && !(result.isSuccess() && backlog.element().bytes().isReadable())) {
+                backlog.remove().bytes().release();
             }
             if (!backlog.isEmpty()) {
                 scheduleSlice();

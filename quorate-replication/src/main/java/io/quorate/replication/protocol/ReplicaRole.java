@@ -208,7 +208,9 @@ final class ReplicaRole implements RoleHandler {
         }
         boolean pauseExpected = receiver != null && receiver.isPauseExpectedAt(lastContactMillis);
         return lastContactMillis
-                + (pauseExpected ? node.primaryTimeout.getAnnouncedTimeoutMillis() : node.primaryTimeout.getTimeoutMillis());
+                + (pauseExpected
+                        ? node.primaryTimeout.getAnnouncedTimeoutMillis()
+                        : node.primaryTimeout.getTimeoutMillis());
     }
 
     @Override
