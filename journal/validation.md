@@ -26,6 +26,17 @@ The plan has the rule `VALIDATE_ROWS`, which the planner adds from group version
 
 The same check makes the revert of `ADD COLUMN`, which must find later values in the column, a validation.
 
+## Speed
+
+`bench changes --shape extended` with 3 million rows at peak load, 771dffe8 against 99cdb990. There is one run of each, and the host withheld 155 s of processor time from the first and 10 s from the second.
+
+| Change | Rewrite, rows/s | Validation, rows/s | Write p99 before and during: rewrite; validation | Estimated space: rewrite; validation |
+|---|---|---|---|---|
+| Forbid NULL | 118,000 | 549,000 | 7.2 and 44 ms; 23 and 113 ms | 1,278 MiB; 0 |
+| Shorten a `VARCHAR` | 119,000 | 625,000 | 8.9 and 9.7 ms; 6.7 and 9.8 ms | 1,417 MiB; 0 |
+
+That is about five times the rewrite's rate, and far below 2 million rows/s. The first validation missed the latency limits, as its rewrite did, and these runs cannot tell how much of that the host caused. The space in use was not measured.
+
 ## Found on the way
 
 The test of an old snapshot got an empty result in place of error 1213. The planner knows that `c IS NULL` is false for a `NOT NULL` column, and such a query opened no snapshot, so nothing checked the layout.
