@@ -50,5 +50,5 @@ RocksDB uses more than one thread only while it has a backlog.
 ## Not solved
 
 - A replica that compacts more slowly than a bulk load writes delays only its own apply, and only from 40 files in level 0. Nothing slows the load for it.
-- A migration doubles the writes, and so the compactions. Those of the old layout are not skipped, because it serves the reads until the cut-over and may be kept by a cancellation.
+- A migration doubles the writes, and so the compactions. [Merged runs](migration-compactions.md) save most of them only in its first minutes.
 - Neither change has run at full size.
