@@ -45,6 +45,7 @@ time; the [manual](../README.md#documentation) describes the present. [bugs/](bu
 - [One scheduler for background disk I/O](disk-scheduler.md)
 - [Stalls of a cold primary's disk](disk-stalls.md)
 - [The cost of compactions](compaction-cost.md)
+- [Compactions during a migration](migration-compactions.md)
 - [A bulk load runs at the speed of its compactions](bulk-load-backlog.md)
 - [Why writes collapse at 10 million rows on one machine](collapse-at-10-million-rows.md)
 
