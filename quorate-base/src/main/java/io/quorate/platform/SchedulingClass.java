@@ -14,6 +14,8 @@ enum SchedulingClass {
     /** From Linux 6.12 on, a waking thread preempts those with a longer time slice. */
     NORMAL(0, 0, 500_000),
 
+    /** Preempts all of the other classes, and waits behind no peer. Needs {@code CAP_SYS_NICE} or an {@code RLIMIT_RTPRIO} of 1. */
+    REAL_TIME(2, 0, 0),
     /** A full share of the processor, in long bursts that other threads may interrupt. */
     BULK(0, 0, 10_000_000),
 
@@ -49,6 +51,7 @@ enum SchedulingClass {
     private static final int ATTRIBUTES_BYTES = 48;
     private static final int POLICY_OFFSET = 4;
     private static final int NICE_OFFSET = 16;
+    private static final int PRIORITY_OFFSET = 20;
     private static final int TIME_SLICE_OFFSET = 24;
 
     private final int policy;
@@ -93,6 +96,7 @@ enum SchedulingClass {
             attributes.set(JAVA_INT, 0, ATTRIBUTES_BYTES);
             attributes.set(JAVA_INT, POLICY_OFFSET, policyNumber);
             attributes.set(JAVA_INT, NICE_OFFSET, nice);
+            attributes.set(JAVA_INT, PRIORITY_OFFSET, this == REAL_TIME ? 1 : 0);
             attributes.set(JAVA_LONG, TIME_SLICE_OFFSET, timeSliceNanos);
             return SYSCALL.call(syscallNumber, threadId, attributes, NO_FLAGS) == 0;
         }

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Selects and applies the scheduling class of each thread of a process. Not thread-safe. */
@@ -23,6 +24,11 @@ final class ThreadClassifier {
 
     private static final Duration WORKER_DEFICIT = Duration.ofMillis(250);
 
+    private static final Pattern COLLECTOR_NAME = Pattern.compile("VM Thread|GC Thread#\\d+");
+
+    /** Twice the collector's threads, so that a long collection leaves processors to other processes. */
+    private static final int MIN_PROCESSOR_COUNT_FOR_REAL_TIME = 8;
+
     private static final class ThreadState {
         private String name = "";
         private int classificationCount;
@@ -34,6 +40,7 @@ final class ThreadClassifier {
 
     private final ProcessThreads threads;
     private final boolean canRaisePriority;
+    private final boolean allowsRealTime;
     private final ProcessorFloor compactionFloor;
     private final ProcessorFloor workerFloor;
     private final Map<Long, ThreadState> statesById = new HashMap<>();
@@ -43,6 +50,7 @@ final class ThreadClassifier {
     ThreadClassifier(ProcessThreads threads, int processorCount, boolean canRaisePriority) {
         this.threads = threads;
         this.canRaisePriority = canRaisePriority;
+        allowsRealTime = processorCount >= MIN_PROCESSOR_COUNT_FOR_REAL_TIME;
         compactionFloor = new ProcessorFloor(Math.min(processorCount / 4.0, 2), COMPACTION_DEFICIT);
         workerFloor = new ProcessorFloor(Math.min(processorCount / 10.0, 1), WORKER_DEFICIT);
     }
@@ -61,11 +69,20 @@ final class ThreadClassifier {
             SchedulingClass selected = selectClass(state.name, hasSpareTime && canRaisePriority);
             if (selected != state.requestedClass) {
                 state.requestedClass = selected;
-                if (!threads.applyClass(threadId, selected) && selected == SchedulingClass.RAISED) {
-                    threads.applyClass(threadId, SchedulingClass.BULK);
-                }
+                applyPermittedClass(threadId, selected);
             }
         });
+    }
+
+    private void applyPermittedClass(long threadId, SchedulingClass selected) {
+        if (threads.applyClass(threadId, selected)) {
+            return;
+        }
+        if (selected == SchedulingClass.RAISED) {
+            threads.applyClass(threadId, SchedulingClass.BULK);
+        } else if (selected == SchedulingClass.REAL_TIME) {
+            threads.applyClass(threadId, SchedulingClass.NORMAL);
+        }
     }
 
     private void updateThreadList() throws IOException {
@@ -111,7 +128,11 @@ final class ThreadClassifier {
             case "C2 CompilerThre" -> canLowerPriority ? lowCompilerClass : SchedulingClass.BULK;
             case "apply", "apply-writer", "store-maintenan", "log-reader", "C1 CompilerThre", HANDSHAKE_NAME ->
                 SchedulingClass.BULK;
-            default -> SchedulingClass.NORMAL;
+            // A pause lasts until its last worker ends, and Linux often queues them behind each other (journal/write-tail.md).
+            default ->
+                canLowerPriority && allowsRealTime && COLLECTOR_NAME.matcher(threadName).matches()
+                        ? SchedulingClass.REAL_TIME
+                        : SchedulingClass.NORMAL;
         };
     }
 

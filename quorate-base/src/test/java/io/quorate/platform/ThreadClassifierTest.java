@@ -89,6 +89,27 @@ class ThreadClassifierTest {
         assertThat(threads.getFirst().schedulingClass).isEqualTo(expectedClass);
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "GC Thread#3, true, true, REAL_TIME",
+        "VM Thread, true, true, REAL_TIME",
+        "GC Thread#3, false, true, NORMAL",
+        "GC Thread#3, true, false, NORMAL",
+        "G1 Conc#0, true, true, NORMAL"
+    })
+    void runsPausesInRealTimeOnlyWithSpareTimeAndPermission(
+            String name, boolean isSpareTimeReported, boolean isPermitted, SchedulingClass expectedClass)
+            throws IOException {
+        hasSpareTime = isSpareTimeReported;
+        permitsNegativeNice = isPermitted;
+        startThreads(name, 1);
+        threads.getFirst().schedulingClass = SchedulingClass.BULK;
+
+        simulateSeconds(1);
+
+        assertThat(threads.getFirst().schedulingClass).isEqualTo(expectedClass);
+    }
+
     @Test
     void keepsShortBurstsOfCompactionsInIdleClass() throws IOException {
         hasSpareTime = true;
@@ -150,6 +171,7 @@ class ThreadClassifierTest {
 
     private static double getWeight(SchedulingClass schedulingClass) {
         return switch (schedulingClass) {
+            case REAL_TIME -> Integer.MAX_VALUE;
             case RAISED -> 9548;
             case NORMAL, BULK -> NORMAL_WEIGHT;
             case REDUCED -> 335;
@@ -177,7 +199,7 @@ class ThreadClassifierTest {
 
         @Override
         public boolean applyClass(long threadId, SchedulingClass schedulingClass) {
-            boolean isPermitted = permitsNegativeNice || schedulingClass != SchedulingClass.RAISED;
+            boolean isPermitted = permitsNegativeNice || (schedulingClass != SchedulingClass.RAISED && schedulingClass != SchedulingClass.REAL_TIME);
             if (isPermitted) {
                 threads.get((int) threadId).schedulingClass = schedulingClass;
             }
