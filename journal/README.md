@@ -161,6 +161,7 @@ time; the [manual](../README.md#documentation) describes the present. [bugs/](bu
 - [The load generator](load-generator.md)
 - [The cold benchmark](cold-benchmark.md)
 - [Where a write waits](write-phases.md)
+- [What the slowest writes wait for](write-tail.md)
 - [Checking the promises from client histories](history-checking.md)
 - [Why the rounds of a long `bench faults` run slowed](soak-slowdown.md)
 - [Modules](modules.md)

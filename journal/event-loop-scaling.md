@@ -52,7 +52,7 @@ The former rule kept too many for two reasons. Any 25 ms in which one loop did n
 utilization of fewer loops from the cost of a statement on many, which is up to twice as high.
 
 **The product now samples for 100 ms, adds a loop after half a second above 85%, and removes loops while it predicts at most 80%.** On a loaded machine it settled on two loops and 106 µs for those reads, and on
-three and 82 to 95 µs for 20,000 writes/s. `ActiveLoopCountTest` has the new thresholds.
+three and 82 to 95 µs for 20,000 writes/s. `ActiveLoopCountTest` has the new thresholds. A primary [later returned to 50%](write-tail.md#changes).
 
 Five cached nodes at peak load (`bench load --rows 1000000`), alternately. The host was busy and withheld more time from the former rule, so a small slowdown is not excluded.
 

@@ -70,7 +70,7 @@ With that and the larger young generation, on the disk: 3 million rows, 4 s of l
 
 The p99 before is above the 5 to 7 ms of release 0.2.0 in most of these, which a valid run forbids.
 
-## Open: the slowest writes without a migration wait for apply
+## The slowest writes without a migration waited for apply
 
 In most quiet runs the slowest 1% spent 2 to 7 ms in the phase `apply`, and hardly any during a build. By our reading of the code, each step of the background check appends an entry that `CommitReplies` cannot acknowledge early,
-so the writes after it wait for the deferred batch; builds pause that check. That was not traced. Such an entry changes no catalog, and need not hold the later replies.
+so the writes after it wait for the deferred batch; builds pause that check. Such an entry changes no catalog, and [no longer holds the later replies](write-tail.md#changes).

@@ -128,9 +128,12 @@ final class ThreadClassifier {
             case "C2 CompilerThre" -> canLowerPriority ? lowCompilerClass : SchedulingClass.BULK;
             case "apply", "apply-writer", "store-maintenan", "log-reader", "C1 CompilerThre", HANDSHAKE_NAME ->
                 SchedulingClass.BULK;
-            // A pause lasts until its last worker ends, and Linux often queues them behind each other (journal/write-tail.md).
+            // A pause lasts until its last worker ends, and Linux often queues them behind each other
+            // (journal/write-tail.md).
             default ->
-                canLowerPriority && allowsRealTime && COLLECTOR_NAME.matcher(threadName).matches()
+                canLowerPriority
+                                && allowsRealTime
+                                && COLLECTOR_NAME.matcher(threadName).matches()
                         ? SchedulingClass.REAL_TIME
                         : SchedulingClass.NORMAL;
         };

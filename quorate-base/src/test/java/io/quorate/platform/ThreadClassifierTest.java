@@ -199,7 +199,8 @@ class ThreadClassifierTest {
 
         @Override
         public boolean applyClass(long threadId, SchedulingClass schedulingClass) {
-            boolean isPermitted = permitsNegativeNice || (schedulingClass != SchedulingClass.RAISED && schedulingClass != SchedulingClass.REAL_TIME);
+            boolean isPermitted = permitsNegativeNice
+                    || (schedulingClass != SchedulingClass.RAISED && schedulingClass != SchedulingClass.REAL_TIME);
             if (isPermitted) {
                 threads.get((int) threadId).schedulingClass = schedulingClass;
             }
