@@ -1,6 +1,6 @@
 # Admission control
 
-**Decision: once a backlog of over 2,048 statements has persisted, a node admits new transactions at a rate just below its measured capacity, and refuses the rest.
+**Decision: once a backlog of over 2,560 statements has persisted, a node admits new transactions at a rate just below its measured capacity, and refuses the rest.
 Statements above 8 KiB are never refused, and wait in a queue of their own.** The goal, 80% of the capacity within a second at 2 and 5 times the capacity, is met only where a refusal is much
 cheaper than a request. For point writes it is not.
 
@@ -35,6 +35,8 @@ It was first 512 statements. A review found that a closed loop of 1,200 or 2,000
 The node cannot tell them from a pool that overflows, so the threshold is a trade: 2,048 spares them, and leaves smaller pools without refusals, which did little for them anyway.
 The measured delays can count a statement twice, so the node also needs that many open sessions. Once refusing, it still aims at 512.
 
+It is now 2,560. The main job can have 2,400 sessions on a node, and only the count of sessions excludes a refusal whatever the length of its backlog.
+
 Sparing sessions that have never been idle was rejected: a pool that reuses its most recent connection has mostly such sessions when an overload begins.
 
 ## The limit of refusing
@@ -61,6 +63,41 @@ On a quiet machine, with an earlier controller (`de9dcc72`; `31c5f477` has a flo
 
 A router's shared connection makes refusals cheaper for the node. In the last row the queue was not in the node, so probably in the router, **which has no admission control.** The lower floor did better on one core. It was not
 chosen, because it also costs that throughput wherever refusing is futile. Only a bounded queue in the client avoids the cost.
+
+## The floor of a refusal
+
+We measured each party's processor time, with 4,000 connections in a closed loop over loopback, on a loaded machine. The node was patched to refuse everything or nothing.
+
+| Party | µs for each request | *r* | Highest load with 80% in time | In time at 2 times, at most |
+|---|---|---|---|---|
+| Node, a cached point write | 53 | | | |
+| Node, a refusal | 22 to 23 | 0.42 | 1.3 | 28% |
+| **A C program that only reads the socket and writes error 1637** | 11.5 to 12.4 | 0.22 | 1.7 | 72% |
+| Node, a refusal through a router | 15, against 65 for a write | 0.23 | 1.7 | 70% |
+| The router, forwarding a request | 26 to 30 | 0.4 at the floor | 1.3 | 33% |
+
+**No server on these sockets can meet the goal for cached point writes,** at either load. Two thirds of the node's refusal are in the kernel, and parsing and the session are at most a fifth, so a
+path that skips them would move the highest load from 1.3 to about 1.4. It was not built.
+
+**The queue is in the client.** Its 4,000 connections hold 130 ms of the node's work, and the rest of the second is its own queue. The stress client is one thread, which needs 13 µs for a request. It
+reached 71,000 to 79,000 a second against the C program, 2.5 times the node's capacity, so at five times it drops half of its requests whatever the server does.
+
+A saturated router could at best refuse for 0.4 of what it spends on forwarding, and only the node knows whether a statement may be refused. So it still refuses nothing; a further router adds capacity.
+
+| Load on a primary with two cores, one run each | Capacity, a second | In time, of the capacity | Completed |
+|---|---|---|---|
+| Point writes, 1.2 times | 28,500 | 72% | 98% |
+| 1.5 times | 28,500 | 13% | 91% |
+| 2 and 5 times | About 31,000 | 0% | 100 and 91% |
+| Updates of 20 rows, 2 and 5 times, at a load average of 100 | 4,250 | 41 and 36%; 74 to 98 and 49 to 78% in each second from the ninth | 84 and 91% |
+
+The costs predict the first three rows. In the last, refusals began only after 4 to 5 s, probably because the host's stalls lengthened the time that a backlog must last.
+The stress case understates the capacity by a fifth, since its closed loop of 4,000 connections is itself refused.
+
+Two designs were worked out and not built:
+
+- **Refusing everything until the pool is empty, and then admitting less than 82%.** A node cannot tell that from a client that is itself the bottleneck, or that retries at once. There it would halve the throughput for nothing.
+- **The same, only while few sessions are active,** which shows that a pool has no queue. That evidence comes after the pool has drained, which takes this client 4 s at twice the capacity.
 
 ## What failed
 
@@ -113,6 +150,8 @@ A review then cut the objects of an updated row from ten to seven, and built ent
 On a quiet machine with 16 cores, one run each, the longest gaps beside 100,000 rows were 227 and 494 ms, with pauses of at most 58 ms. **So collections are not most of that gap,** as we had guessed.
 The replication and fsync of the one large entry are the suspect. With `-XX:NewSize=32m -XX:MaxGCPauseMillis=30` the gaps were 294 and 197 ms. Such a young generation might also avoid the evacuation failures, but was not tried on two cores or under the main job.
 A longer timeout after recent stalls needs no new message, since replicas measure silences, but it would break the 1,450 ms that `PromotionScenarioTest` requires.
+
+[Large transactions](large-transactions.md#the-gap-in-other-writes) has the later trace of that gap, and the timeout that was built.
 
 ## Rules and constants at commit 76fbdddb
 

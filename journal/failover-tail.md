@@ -108,6 +108,28 @@ Two kills each, at 4,000 writes/s, on a **loaded machine**:
 The gap is shorter, and **the recovery is not**: the logins take the same processor time, which the writes lack. With 4 the writes caught up a little sooner, and the logins took several times as long.
 Delaying the TLS handshake instead of the greeting would need no timeout, but a buffer for the client's first message. Through a router the gap was 0.7 to 1.0 s either way.
 
+### The limit had no effect on a busy client
+
+I blamed the node's processor, and was wrong. A login costs the stress client 1.9 ms, and the node 0.65 ms, or 1.1 ms and 1.3 ms of compilation the first time. The slots expired after 20 ms while the client computed, so
+the node sent 800 greetings a second from each loop, and the queue of handshakes moved into the client. Its open connections then got no turn.
+
+A login now takes a slot again when it starts TLS, beyond the limit if necessary, for up to 100 ms. Silent clients still hold one for only 20 ms. The price is an estimated 270 TLS logins a second for each loop, instead of 800, from clients 50 ms away.
+
+| Three nodes, 2,500 clients on one core, 2,000 writes/s; two kills on a loaded machine | Before | After |
+|---|---|---|
+| Seconds below 90% of the load, or with a p99 over 200 ms | 7; 6 | 2; 2 |
+| Seconds until every client is connected | 7; 6 | 7; 6 |
+
+**That is not enough for every storm.** With 5,000 clients in two processes and a load average of 80, the stress case still had 9 and 8 such seconds, although its write gaps fell from about 3 s to 0.7 and 0.5 s. Two causes remain:
+
+- **The order of arrival.** One process had no connection for 4 s while the other's pool logged in. Alternating between the oldest and a random connection (`ddd85feb`) shared the logins evenly, but three of its four kills recovered
+  more slowly, at a load average over 100. It was not kept.
+- **The limit is for each loop.** A node with 32 cores has so many slots that two starved client processes again completed no write for over 4 s. A limit for the whole listener was not tried.
+
+With 1,200 clients, before the change, the case had 5 and 3 such seconds. Their handshakes alone take its two client cores 1.1 s.
+
+A warm-up of logins would save a new primary about 2 processor seconds for 1,200 clients. It would cost as much at every start, and was not built.
+
 ## Two limits that seemed miscounted
 
 The accounting is right in both, and was not changed. These explanations come from the code; the logs of the two runs were not kept.

@@ -34,6 +34,8 @@ at 230 or 450 ms; no detector can tell it from a frozen one.
 `bench failover --variant freeze` at 3,000 writes/s on a busy machine gave 271, 264, 253, 258 and 265 ms. On eight loaded virtual machines, a
 probe process was never paused for 50 ms in 40 minutes.
 
+During large transactions the timeout [also follows repeated pauses](large-transactions.md#repeated-pauses), up to 4 s.
+
 ## Step-downs with a bare majority
 
 After a zone loss on saturated hosts ([fleet-runs.md](fleet-runs.md)), about 40 promotions followed a step-down. In most of those that we read,

@@ -4,7 +4,7 @@
 
 **Cause.** A pool that serves its queue in order sends each request at the end of its deadline, until the node answers faster than requests arrive.
 That needs a refusal that costs under 17% of a write at twice the capacity, and under 5% at five times ([the formula](../admission-control.md#the-limit-of-refusing)).
-It costs 22 to 45%.
+It costs 22 to 45%, and [the socket alone 22% of a cached write](../admission-control.md#the-floor-of-a-refusal), so no server can meet the goal for those.
 
 A second model reviewed these options from the measured costs, and built none:
 
