@@ -60,6 +60,10 @@ The bounds are reached after about 200 s at peak load. The second row includes t
 The work that remains at the cut-over is an estimated 1.3 GB at this size, and is bounded by the memtable's size at any other. `CompactionPacer` keeps its floor for 30 s more, so that it does not start at full speed on all nodes while the new layout is cold.
 That floor also restarts at 32 MiB/s with each process, which let a restarted node reach 16 files in level 0; it now doubles every 6 s instead of 30 from 11 files on. Neither change was timed.
 
+A restart compacts the runs into the base level once, before the build resumes; the deeper levels then wait again. Two such builds of the model passed verification.
+
+One cold run of the main job on a quiet machine wrote 52 to 54 MiB/s a node, against 58 to 62 before, and still missed the ratio (8.6 → 23 ms). It had the first version, and too few flushes for more than one merge.
+
 The disk reserve covers level 0 and "the level below it", which was taken to be the next level with files. For a shadow table that is the whole last level, so the reserve would have stayed at its maximum throughout. It now uses RocksDB's base level.
 
 ## Wrong guess: that the runs of an index stay cached

@@ -52,7 +52,7 @@ final class BuildBenchmark implements ApplyExecutor, AutoCloseable {
     private final int workerCount;
     private final ApplyBenchmark writes;
     private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
-    private final CompactionCounters compactions = new CompactionCounters();
+    private CompactionCounters compactions = new CompactionCounters();
     private Store store;
     private long applyNanos;
     private long unreportedWriteCount;
@@ -73,6 +73,7 @@ final class BuildBenchmark implements ApplyExecutor, AutoCloseable {
         store.flush();
         new IndexLevelSizer(store).resizeLevels();
         waitForCompactions();
+        compactions.printCosts("load", store, rowCount);
     }
 
     private void waitForCompactions() {
@@ -157,6 +158,9 @@ final class BuildBenchmark implements ApplyExecutor, AutoCloseable {
     /** Returns the time to open the store and the build, after which a node applies entries again. */
     private Duration measureRestart(ShadowPlan plan) {
         tasks.clear();
+        // RocksDB's statistics end with the store.
+        printCompactionCosts("before the restart");
+        compactions = new CompactionCounters();
         store.close();
         long startNanos = System.nanoTime();
         store = openStore();
