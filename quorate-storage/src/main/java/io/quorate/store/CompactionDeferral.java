@@ -24,6 +24,7 @@ public final class CompactionDeferral implements AutoCloseable {
     private final List<Keyspace> sourceKeyspaces;
     private final List<Keyspace> keyspaces;
     private final List<Level0Merger> mergers;
+    private final BooleanSupplier isThrottled;
     private @Nullable PeriodicTask task;
 
     CompactionDeferral(
@@ -33,9 +34,9 @@ public final class CompactionDeferral implements AutoCloseable {
                 .filter(keyspace -> !keyspace.isShared())
                 .distinct()
                 .toList();
-        BooleanSupplier allowsRun = () -> !isThrottled.getAsBoolean() && hasSpaceForRun();
+        this.isThrottled = isThrottled;
         mergers = keyspaces.stream()
-                .map(keyspace -> new Level0Merger(keyspace, store.getMaintenance(), allowsRun))
+                .map(keyspace -> new Level0Merger(keyspace, store.getMaintenance(), this::hasSpaceForRun))
                 .toList();
     }
 
@@ -43,7 +44,7 @@ public final class CompactionDeferral implements AutoCloseable {
      * Defers nothing if the source is too small for its compactions to matter.
      *
      * @param sourceKeyspaces the source's rows, followed by any of its indexes. Their size bounds the space for runs.
-     * @param isThrottled whether the build lasts too long to gain from runs, so that only one group of files accumulates
+     * @param isThrottled whether the build lasts too long to gain. Nothing is deferred then, because each cycle ends in a burst.
      */
     public static CompactionDeferral start(
             Store store, List<Keyspace> sourceKeyspaces, List<Keyspace> keyspaces, BooleanSupplier isThrottled) {
@@ -72,7 +73,8 @@ public final class CompactionDeferral implements AutoCloseable {
 
     /** Nothing is deferred while {@code isSpaceLow}. */
     void updateKeyspaces(boolean isSpaceLow) {
-        mergers.forEach(merger -> merger.updateKeyspace(isSpaceLow));
+        boolean mustCompact = isSpaceLow || isThrottled.getAsBoolean();
+        mergers.forEach(merger -> merger.updateKeyspace(mustCompact));
     }
 
     @Override

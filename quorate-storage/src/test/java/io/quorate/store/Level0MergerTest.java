@@ -89,15 +89,13 @@ class Level0MergerTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"false, false, 1", "true, false, 0", "false, true, 0"})
-    void deferralKeepsRunsOnlyForAnUnthrottledBuildWithinItsSpace(
-            boolean isThrottled, boolean hasSmallSource, int expectedFileCount) {
+    @CsvSource({"false, 1", "true, 0"})
+    void deferralKeepsRunsOnlyWithinItsSpace(boolean hasSmallSource, int expectedFileCount) {
         Store store = fixture.getStore();
         // The last level of this index is at most a twentieth of that of the rows.
         Keyspace source = hasSmallSource ? findKeyspace(1) : rows;
         merger.close();
-        try (CompactionDeferral deferral =
-                new CompactionDeferral(store, List.of(source), List.of(rows), () -> isThrottled)) {
+        try (CompactionDeferral deferral = new CompactionDeferral(store, List.of(source), List.of(rows), () -> false)) {
             deferral.updateKeyspaces(false);
             flushFiles(1, ROW_COUNT / 16);
             flushFiles(FILES_PER_RUN - 1, 2);
@@ -106,6 +104,18 @@ class Level0MergerTest {
 
             waitUntil("level 0 is merged or compacted", () -> rows.countUnmergedLevel0Files() == 0);
             assertThat(rows.countLevel0Files()).isEqualTo(expectedFileCount);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void deferralSuspendsNothingForAThrottledBuild(boolean isThrottled) throws RocksDBException {
+        merger.close();
+        try (CompactionDeferral deferral =
+                new CompactionDeferral(fixture.getStore(), List.of(rows), List.of(rows), () -> isThrottled)) {
+            deferral.updateKeyspaces(false);
+
+            assertThat(areCompactionsSuspended()).isEqualTo(!isThrottled);
         }
     }
 
