@@ -340,7 +340,14 @@ class TableFilesTest {
             throws IOException {
         try (FileLinks links = new FileLinks(directory.resolve("link"))) {
             try {
-                return readEntries(reader.linkRange(view, range, links, Integer.MAX_VALUE), range);
+                RangeInput input;
+                long treeVersion;
+                // The reader returns null if a compaction ends during the call. Any other null fails the test.
+                do {
+                    treeVersion = keyspace.getTreeVersion();
+                    input = reader.linkRange(view, range, links, Integer.MAX_VALUE);
+                } while (input == null && keyspace.getTreeVersion() != treeVersion);
+                return readEntries(input, range);
             } catch (IOException e) {
                 reader.confirmDamage(e, links);
                 throw e;
