@@ -36,8 +36,8 @@ Each row is **one run** of the main job with faults: 3 million rows, unverified,
 
 | Change | Cause | Its own effect |
 |---|---|---|
-| Writes are acknowledged behind the marker of a check's step | Each step made all later writes wait for apply, which first had to write its deferred batch | With the next: apply caused 15 to 23% of the slow writes before a migration in five runs of eight, and 15 to 17% in two of eight afterwards |
-| Early replies resume once the entry or the lag has passed | They resumed only when no commit awaited apply, which never happens under a backlog. Apply then wrote 48 commits at a time; one new primary on separate machines stayed below the offered load for 140 s. | After the failover, apply caused 37 to 68% in three runs of eight, and at most 15% afterwards. `CommitRepliesTest` has both cases. |
+| Writes are acknowledged behind the marker of a check's step | Each step made all later writes wait for apply, which first had to write its deferred batch | With the next: apply caused 15 to 23% of the slow writes before a migration in four runs of eight, and 15 to 17% in two of eight afterwards |
+| Early replies resume once the entry or the lag has passed | They resumed only when no commit awaited apply, which never happens under a backlog. Apply then wrote 48 commits at a time; one new primary on separate machines stayed below the offered load for 140 s. | After the failover, apply caused 37 to 68% in three runs of eight, all with real-time threads, and was no main cause afterwards. `CommitRepliesTest` has both cases. |
 | A primary's loops aim at 50% instead of [70 to 80%](event-loop-scaling.md), and a promotion activates all | A loop that is 80% busy needs four times a pause to work it off | With four loops instead of two, their share fell from 51% to 3%. Not separated in the p99. It costs the primary up to half a core. |
 | The collector's workers and the VM thread run in `SCHED_RR` | A pause ends with its last worker, and the kernel queues them behind other threads | Mean pauses before a migration: 3.2 to 3.9 ms in four runs, against 5.1 to 6.7 in three. After the failover: 4.5 to 7.3 against 9 to 13. No gain in the p99 is shown. |
 | `RouterLoopBalancer` assigns a router's connection to a loop at its login | Sockets got the loops in turn, so another login in between could put two of a router's four connections, and half of all writes, on one loop | Found by reading, and not timed |
@@ -59,4 +59,4 @@ six loops took a third more processor time for each read than three.
   waited 1.6 processors' worth during the migration and 0.06 before. Separate processors for the client gave the best tail, but eight are too few, and nine or ten were not tried.
 - **The log wrote 120 MiB/s on five nodes, 51 of them zeros.** The timed machine did not use [allocated segments](disk-stalls.md#the-zeros-of-a-retained-log), and a retained log reuses none, unlike that of 0.2.0.
   Where they are allocated, a sync writes 4 KiB more and takes 0.55 ms instead of 0.35 (a loaded machine).
-- **A restarted node's first two collections** copy 30 to 40 MB each, and take 15 ms or more while it may be one of three voters.
+- **A restarted node's first two collections** copy 30 to 40 MB each, and take 15 ms or more on a loaded machine, while it may be one of three voters.
