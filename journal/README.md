@@ -19,6 +19,7 @@ time; the [manual](../README.md#documentation) describes the present. [bugs/](bu
 - [Slow primaries and slow replicas](slow-nodes.md)
 - [What restarted nodes cost a bare majority](restart-cost.md)
 - [Nodes that return during a long copy](returning-nodes.md)
+- [Preparing the one-hour long copy](long-copy.md)
 - [Snapshots that resume](resumable-snapshots.md)
 - [Replicated events](replicated-events.md)
 - [The group version](group-version.md)

@@ -49,3 +49,20 @@ In that rehearsal a replay applied 66,000 entries a second, and so gained 36,000
 | A node without clients still paced its compactions and its download, from a floor that every start resets | After 15 s out of service, compactions are unlimited and other work has at least 128 MiB/s. A mere restart stays paced, because the majority may need its fsyncs at once. |
 | A build made one step on the apply thread for each write of 2 MiB, and used 0.15 to 0.3 cores | While the node catches up, apply waits 1 ms for the next step, for at most a quarter of the write's time. |
 | A snapshot's receiver gained nothing in the merge phase and ended 9.8 points behind. Its repeated verification takes the same window and budgets. | That verification waits while the build is more than three seconds of its limit behind. |
+| A new primary stayed at 15,000 to 25,000 writes/s for 140 s, with a saturated apply thread and small writes | By reading: once one reply waited for apply, all later ones did. [Early acknowledgement](early-acknowledgement.md) now resumes when apply is prompt again. |
+
+## Rehearsals
+
+Five 8-core machines with 2 GiB for each node, routers, peak load, 8 million rows and a schedule of 12 minutes, so a kill every 24 s. Each is one run. The first had other machines, and its readers were overloaded.
+The later two were stopped early and not verified. Other changes lie between the first two, so no gain is that of one change.
+
+| | 031eeba5 | 37b444ed | The same with no deferral of compactions |
+|---|---|---|---|
+| The feed's lag | 17 to 35 s, then lost | About 40 ms | About 40 ms |
+| Catch-up after 120 s of absence | 100 s | 66 s | 52 s |
+| Points behind when a snapshot's receiver serves | None; 9.8 | None; 2.3, because the pause began during its catch-up | Not reached |
+| Write p99 of a second, median and 90th percentile: first 3 minutes; next 3 | | 31, 48; 41, 97 ms | 37, 60; 29, 44 ms |
+| Files over the table: first 6 minutes; whole run | Not computed; 2.81 | 2.24; about 2.6 | 2.20; not reached |
+
+A throttled build let eight files gather in level 0 and [gained no bytes](migration-compactions.md) by it. The slowest seconds of the second run coincided with compactions of 1.5 to 1.9 cores on the primary, so such a build now defers nothing.
+The third run does not show that this lowers the peak of the files, and its latencies differ in both directions.

@@ -54,7 +54,7 @@ The bounds are reached after about 200 s at peak load. The second row includes t
 | Five runs and eight files | Each costs a lookup about 0.4 µs, and 0.008 disk reads for false positives. |
 | Level 0 below a tenth of the last level | Its compaction needs that space again. |
 | All upper levels of both layouts below 28% of the source | Leveled compaction leaves 21%. The first draft allowed a larger first cycle instead, which every restart would have granted again. |
-| No runs with a row limit, or while space is low | Such a build outlasts the bounds anyway. |
+| No suspension with a row limit, or while space is low | Such a build outlasts the bounds anyway. |
 | No suspension above 250 scans a second | See below. |
 
 The work that remains at the cut-over is an estimated 1.3 GB at this size, and is bounded by the memtable's size at any other. `CompactionPacer` keeps its floor for 30 s more, so that it does not start at full speed on all nodes while the new layout is cold.
