@@ -26,8 +26,8 @@ public sealed interface MigrationEntry {
     }
 
     /**
-     * Completes a metadata-only {@code submission} before the table's only unfinished migration, whose build {@code
-     * buildId} then cuts over to {@code laterTarget}. If that state has changed, it is a plain submission. Needs group version 4.
+     * Completes a metadata-only {@code submission} that is new or already queued, and directly follows the build {@code
+     * buildId}, which then cuts over to {@code laterTarget}. If that state has changed, it is a plain submission. Needs group version 4.
      */
     record Overtake(Submit submission, long buildId, TableDefinition laterTarget) implements MigrationEntry {
         @Override

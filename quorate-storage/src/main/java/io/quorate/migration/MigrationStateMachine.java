@@ -97,13 +97,13 @@ public final class MigrationStateMachine {
         Submit submit = overtake.submission();
         MigrationPlan plan = requireNonNull(submit.plan());
         long tableId = submit.spec().tableId();
-        List<Migration> queue = migrations.listQueue(tableId);
-        boolean isCurrent = queue.size() == 1
-                && migrations.findById(submit.spec().id()).isEmpty()
-                && plan.layoutVersion() == environment.getLayoutVersion(tableId);
-
         applySubmit(index, submit);
-        if (isCurrent
+
+        List<Migration> queue = migrations.listQueue(tableId);
+        if (queue.size() >= 2
+                && queue.get(1).getId().equals(submit.spec().id())
+                && queue.get(1).controls().allowsCutOver()
+                && plan.layoutVersion() == environment.getLayoutVersion(tableId)
                 && queue.getFirst().stage() instanceof Stage.Running running
                 && running.buildId() == overtake.buildId()) {
             String id = submit.spec().id();

@@ -159,6 +159,25 @@ class MigrationChangeIT {
     }
 
     @Test
+    void overtakesFromTheQueueOnceTheEarlierBuildStarts() throws SQLException {
+        MigratingTable table = new MigratingTable(CLUSTER, "ADD color INT DEFAULT 1, ADD size INT FIRST");
+        table.runStart("FORCE", "--id=first-copy", "--postpone-cut-over").assertExitCode(0);
+        table.startMigration("FORCE", "--postpone-cut-over");
+        table.runStart("ADD color INT DEFAULT 1", "--id=add-color").assertExitCode(0);
+        table.runStart("ADD size INT FIRST", "--id=add-size").assertExitCode(0);
+        table.waitForState("add-size", State.QUEUED);
+
+        CLUSTER.runCommand("migration", "complete", "first-copy").assertExitCode(0);
+
+        table.waitForState("add-color", State.COMPLETED);
+        table.waitForState("add-size", State.COMPLETED);
+        table.waitForState(State.READY);
+        table.executeOnBothTables("UPDATE items SET color = id, size = id WHERE id % 3 = 0");
+        table.runControl("complete", "--wait").assertExitCode(0);
+        table.assertEqualsExpected();
+    }
+
+    @Test
     void raisesAScaleAsMetadataAndRewritesItForAKey() throws SQLException {
         String change = "MODIFY price DECIMAL(14,4) NOT NULL";
         MigratingTable table = new MigratingTable(CLUSTER, change + ", ALGORITHM=COPY");

@@ -67,6 +67,7 @@ final class MigrationDriver {
     private final MigrationController controller;
     private final CutOverGuard cutOverGuard;
     private final HoldLimit holdLimit = new HoldLimit();
+    private final QueuedOvertaker overtaker;
     private @Nullable Deadline spaceDeadline;
     private @Nullable Deadline catchUpDeadline;
     private @Nullable CompletableFuture<?> runningStep;
@@ -80,6 +81,7 @@ final class MigrationDriver {
         this.cutOverGuard = cutOverGuard;
         this.services = services;
         this.epoch = epoch;
+        overtaker = new QueuedOvertaker(services, epoch);
         controller = new MigrationController(
                 services.replica().getNodeId().name(), services.buildOrder().get(), roundNumbers, System.nanoTime());
     }
@@ -112,6 +114,7 @@ final class MigrationDriver {
 
     void handleStepDown() {
         holdLimit.cancelWaits();
+        overtaker.handleStepDown();
     }
 
     private void collectEndedStep() {
@@ -144,6 +147,7 @@ final class MigrationDriver {
                 .decideNextStep(observation, System.nanoTime())
                 .ifPresent(decision -> executeDecision(decision, migration));
         conflicts = migration.spec().waitOnConflict() ? controller.getConflicts() : List.of();
+        overtaker.advanceQueue(services.migrations().getMigrations().listQueue(migration.spec().tableId()));
     }
 
     private void executeDecision(Decision decision, Migration migration) {
@@ -344,7 +348,7 @@ final class MigrationDriver {
                 .thenCompose(_ -> services.builds().confirmReady(running));
     }
 
-    private static void checkAttempt(boolean mayContinue, Migration migration) {
+    static void checkAttempt(boolean mayContinue, Migration migration) {
         if (!mayContinue) {
             throw new SqlException(
                     ErrorCode.QUERY_INTERRUPTED,

@@ -98,15 +98,19 @@ final class MigrationPlanner {
     /** Returns the entry that completes {@code spec} before the running migration of its table, if that is possible. */
     Optional<MigrationEntry> findOvertaking(MigrationSpec spec, Controls controls, Instant time) {
         List<Migration> queue = migrations.get().listQueue(spec.tableId());
+        return queue.size() == 1 ? findOvertaking(queue.getFirst(), spec, controls, time) : Optional.empty();
+    }
+
+    /** {@code head} is the only unfinished migration of the table that precedes {@code spec}. */
+    Optional<MigrationEntry> findOvertaking(Migration head, MigrationSpec spec, Controls controls, Instant time) {
         if (!store.getGroupVersion().isAtLeast(GroupVersion.V4)
                 || spec.revertedId() != null
                 || isImportMigration(spec)
                 || !controls.allowsCutOver()
-                || queue.size() != 1
-                || !(queue.getFirst().stage() instanceof Stage.Running(long buildId, MigrationPlan running))
+                || !(head.stage() instanceof Stage.Running(long buildId, MigrationPlan running))
                 || !running.hasRule(MigrationPlan.Rule.VERSION_3_CONVERSION)
                 // That validation follows the log in one layout.
-                || queue.getFirst().validatesForeignKeys()) {
+                || head.validatesForeignKeys()) {
             return Optional.empty();
         }
 
