@@ -13,6 +13,9 @@ The converter pays one comparison for each row. The digests now depend on a befo
 
 The statement is planned against both layouts, and overtakes only if it adds the same columns to both. The final layout is then that of the submission order, so groups of a rollout end alike whichever had finished.
 
+At first only the submission decided. The [promise check](checks/promises-0.3.0.md) then sent `ADD COLUMN` while the rewrite's start was delayed for a node that was catching up,
+and it waited for the whole rewrite. `QueuedOvertaker` now commits the same entry for the second migration of a queue, whenever that has become possible.
+
 | Still queued | Why |
 |---|---|
 | Behind a second unfinished migration | Its result is not planned yet. |

@@ -23,11 +23,11 @@ Wrong guess: that `sql_safe_updates` refuses a full scan of any table of the joi
   and the check of a definition's syntax expands nothing. Two references would disagree on `RAND()`, which gets error 1235.
 - A lateral table is a correlated derived table whose outer row is the joined row. It releases the memory of its sort after each outer row.
 - One node computes all window functions, with one sort for each distinct order. Accumulators cannot remove a row, so a frame with a moving start
-  costs its width for each row. It can be killed.
+  costs its width for each row. It can be killed. An exact aggregate up to `UNBOUNDED FOLLOWING` runs backwards, because it took 1 s for 10,000 rows and over 15 s for 80,000.
 
 A document is stored as normalized text, and MySQL's keeps the types `DECIMAL`, `DATE` and `TIME`. Refusing those values would exclude the nested
 reads of ORMs, and accepting them everywhere would store 1.5 for 1.50. They are accepted in a query that neither compares, converts nor inspects JSON.
-The signedness of an integer is lost too, which only `JSON_TYPE` shows.
+The signedness of an integer is lost too, which only `JSON_TYPE` shows ([bug](bugs/bug-json-integer-loses-signedness.md)).
 
 `JoinDifferentialIT` with 20 seeds and 400 of these queries for each found:
 

@@ -100,3 +100,13 @@ SELECT 1 <=> ANY (SELECT 1)
 --> error 1064
 SELECT 1 > ALL (SELECT name FROM c)
 --> error 1235
+SELECT * FROM c, (SELECT c.id) l
+--> error 1109
+SELECT 1 FROM DUAL WHERE c.id
+--> error 1109
+SELECT (SELECT z.id) FROM c
+--> error 1054
+SELECT 1 HAVING z.id
+--> error 1054
+SELECT id, (SELECT l.n FROM LATERAL (SELECT c.id + 1 n) l) FROM c ORDER BY id
+--> (1|2; 2|3; 3|4) [INT, INT]

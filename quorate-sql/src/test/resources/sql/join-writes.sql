@@ -186,3 +186,11 @@ DELETE p, s FROM p LEFT JOIN s ON s.p = p.id WHERE p.id > 4
 --> ok 2
 SELECT * FROM s ORDER BY id
 --> () [INT, INT, INT]
+INSERT INTO o VALUES (1, 5, 0), (2, 6, 0)
+--> ok 2
+INSERT INTO k VALUES (1, 'a'), (2, 'b')
+--> ok 2
+DELETE x.* FROM o x JOIN k s ON x.id = s.n WHERE s.n = 1
+--> ok 1
+DELETE x.*, s.* FROM o x JOIN k s ON x.id = s.n
+--> ok 2

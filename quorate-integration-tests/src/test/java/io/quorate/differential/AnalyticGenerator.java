@@ -71,7 +71,8 @@ record AnalyticGenerator(Random random) {
 
     private String generateWindowCall() {
         String partition = chooseFrom("", "", "PARTITION BY a", "PARTITION BY s", "PARTITION BY b MOD 2, e");
-        String key = chooseColumn() + chooseFrom("", " DESC");
+        String keyColumn = chooseColumn();
+        String key = keyColumn + chooseFrom("", " DESC");
         String number = chooseFrom("a", "u", "m", "f", "m / 3");
         // For MAX of the column that orders a window, MySQL can return NULL from a frame that has values.
         String aggregate = chooseFrom(
@@ -79,8 +80,8 @@ record AnalyticGenerator(Random random) {
                 "COUNT(s)",
                 "SUM(" + number + ")",
                 "AVG(" + number + ")",
-                "MIN(COALESCE(" + number + "))",
-                "MAX(COALESCE(d))",
+                "MIN(" + (keyColumn.equals(number) ? "COALESCE(" + number + ")" : number) + ")",
+                keyColumn.equals("d") ? "MAX(COALESCE(d))" : "MAX(d)",
                 "BIT_OR(a)");
         return switch (random.nextInt(4)) {
             case 0 ->

@@ -66,11 +66,18 @@ class AnalyticQueryTest extends EngineTestBase {
     @Test
     void endsMovingFrameWhenKilled() {
         var query = first.startStatement(
-                "SELECT SUM(id) OVER (ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING) FROM (SELECT t0.id FROM "
+                "SELECT SUM(id) OVER (ROWS BETWEEN CURRENT ROW AND 1000000 FOLLOWING) FROM (SELECT t0.id FROM "
                         + createProduct(17) + ") x");
         assertNoReply(query);
         second.executeAll("KILL QUERY 1");
         assertThat(getSummary(query)).isEqualTo("error 1317");
+    }
+
+    @Test
+    void readsEachRowOnceForFrameWithFixedEnd() {
+        assertThat(first.execute("SELECT MAX(n), MIN(n) FROM (SELECT COUNT(*) OVER (ROWS BETWEEN 1 FOLLOWING AND UNBOUNDED FOLLOWING) n"
+                        + " FROM (SELECT t0.id FROM " + createProduct(18) + ") x) y"))
+                .isEqualTo("262143|0");
     }
 
     @Test

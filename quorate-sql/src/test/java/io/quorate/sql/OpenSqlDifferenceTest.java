@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.quorate.testing.ExpectedFailure;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The expected replies are those of MySQL 8.4. */
 class OpenSqlDifferenceTest extends EngineTestBase {
@@ -50,6 +52,19 @@ class OpenSqlDifferenceTest extends EngineTestBase {
         first.executeAll("SET @d = 1.5e18");
 
         assertDifferentReply(first.execute(statement), "1");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"INT UNSIGNED, 1, UNSIGNED INTEGER", "BIGINT, 5000000000, INTEGER"})
+    void keepsSignednessOfIntegerInJson(String type, long value, String expectedTypeName) {
+        first.executeAll(
+                "CREATE TABLE u (n " + type + ", doc JSON)",
+                "INSERT INTO u (n) VALUES (" + value + ")",
+                "UPDATE u SET doc = JSON_ARRAY(n)");
+        String reply = first.execute("SELECT JSON_TYPE(doc->'$[0]') FROM u");
+
+        ExpectedFailure.assertStillFails(
+                "bug-json-integer-loses-signedness", () -> assertThat(reply).isEqualTo(expectedTypeName));
     }
 
     private void assertKnownDifference(String statement, String expectedReply) {

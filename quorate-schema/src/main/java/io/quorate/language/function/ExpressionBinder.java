@@ -34,6 +34,11 @@ public final class ExpressionBinder {
         default @Nullable Expression findComputedValue(Node node) {
             return null;
         }
+
+        /** Returns the bound {@code arguments} of {@code call} as its function receives them. */
+        default List<Expression> convertArguments(Node.Call call, List<Expression> arguments) {
+            return arguments;
+        }
     }
 
     private final Binding binding;
@@ -167,7 +172,7 @@ public final class ExpressionBinder {
                         ((Node.UserVariable) call.arguments().getFirst()).name(),
                         call.arguments().getLast());
             default -> {
-                FunctionCall bound = new FunctionCall(call, bindArguments(call), binding);
+                FunctionCall bound = new FunctionCall(call, resolver.convertArguments(call, bindArguments(call)), binding);
                 yield ParameterDerivation.refuseTruncatedQuotient(bound, FunctionRegistry.bindCall(bound));
             }
         };

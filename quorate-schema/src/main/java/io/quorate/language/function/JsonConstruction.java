@@ -139,6 +139,23 @@ public final class JsonConstruction {
         return toValue(call.syntax().arguments().get(index), call.getArgument(index), call.binding());
     }
 
+    /** MySQL passes such a condition through a temporary table, and so gives 1 in place of true. */
+    private static void refuseConditionBesideAggregate(FunctionCall call) {
+        List<Node> nodes = call.syntax().arguments();
+        boolean hasCondition = IntStream.range(0, nodes.size())
+                .anyMatch(index -> isTruthValue(nodes.get(index))
+                        && !call.getArgument(index).constant()
+                        && !readsSeveralRows(nodes.get(index)));
+        if (hasCondition && readsSeveralRows(call.syntax())) {
+            throw SqlException.unsupported("a condition beside an aggregate or a window function in " + call.getName()
+                    + "; add 0 to make it a number");
+        }
+    }
+
+    private static boolean readsSeveralRows(Node node) {
+        return node.containsNode(child -> child instanceof Node.Aggregate || child instanceof Node.WindowCall);
+    }
+
     private static void checkPairs(FunctionCall call, int firstIndex) {
         if ((call.arguments().size() - firstIndex) % 2 != 0) {
             throw FunctionRegistry.createArgumentCountError(call.getName());
@@ -146,6 +163,7 @@ public final class JsonConstruction {
     }
 
     private static Expression bindContainer(FunctionCall call, boolean isObject) {
+        refuseConditionBesideAggregate(call);
         if (isObject) {
             checkPairs(call, 0);
         }
@@ -170,6 +188,7 @@ public final class JsonConstruction {
         if (hasValues) {
             checkPairs(call, 1);
         }
+        refuseConditionBesideAggregate(call);
         Expression original = JsonFunctions.bindDocument(call, 0);
         List<Expression> operands = IntStream.range(1, call.arguments().size())
                 .mapToObj(index -> hasValues && index % 2 == 0

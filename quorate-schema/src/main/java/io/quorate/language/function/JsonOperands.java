@@ -26,9 +26,11 @@ final class JsonOperands {
     }
 
     static FunctionCall convertArithmeticOperands(FunctionCall call) {
-        return ARITHMETIC.contains(call.getName())
-                ? call.mapArguments(operand -> JsonConversions.toScalar(operand, TypeKind.DOUBLE))
-                : call;
+        if (!ARITHMETIC.contains(call.getName()) || !hasJsonOperand(call)) {
+            return call;
+        }
+        call.binding().recordNeedForJsonTypes();
+        return call.mapArguments(operand -> JsonConversions.toScalar(operand, TypeKind.DOUBLE));
     }
 
     /** Returns each operand as a {@link JsonValue}. A string becomes a JSON string, and is not parsed. */

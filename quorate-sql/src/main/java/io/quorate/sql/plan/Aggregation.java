@@ -59,12 +59,23 @@ final class Aggregation {
     Expression bindOutput(Node node, String clause, Windows windows) {
         Expression key = findVolatileKey(node);
         ExpressionBinder.Resolver resolver = createResolver(clause);
-        return key != null
-                ? key
-                : scope.createBinder((operand, binder) -> operand instanceof Node.WindowCall call
+        if (key != null) {
+            return key;
+        }
+        return scope.createBinder(new ExpressionBinder.Resolver() {
+                    @Override
+                    public Expression resolveNode(Node operand, ExpressionBinder binder) {
+                        return operand instanceof Node.WindowCall call
                                 ? windows.bindCall(call, scope.createBinder(resolver))
-                                : windows.convertOperand(operand, resolver.resolveNode(operand, binder)))
-                        .bindNode(node);
+                                : windows.convertOperand(operand, resolver.resolveNode(operand, binder));
+                    }
+
+                    @Override
+                    public List<Expression> convertArguments(Node.Call call, List<Expression> arguments) {
+                        return windows.convertArguments(call, arguments);
+                    }
+                })
+                .bindNode(node);
     }
 
     /** Binds a HAVING clause, in which a volatile key has that value at any depth. */

@@ -104,7 +104,7 @@ final class FromClause {
         switch (source) {
             case TableSource.Named table -> addRelation(Relation.planTable(table, planning), isOptional, planning);
             case TableSource.Derived derived
-            when derived.kind() == TableSource.DerivedKind.LATERAL && !relations.isEmpty() ->
+            when derived.kind() == TableSource.DerivedKind.LATERAL ->
                 addRelation(planLateralTable(derived, laterTables, planning, outerScope), isOptional, planning);
             case TableSource.Derived derived ->
                 addRelation(Relation.planDerivedTable(derived, planning, outerScope), isOptional, planning);

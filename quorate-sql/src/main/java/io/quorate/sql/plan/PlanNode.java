@@ -1,9 +1,11 @@
 package io.quorate.sql.plan;
 
 import io.quorate.language.expression.Evaluator;
+import io.quorate.language.expression.Binding;
 import io.quorate.language.expression.Expression;
 import io.quorate.language.expression.SortKeys;
 import io.quorate.schema.ColumnType;
+import io.quorate.schema.TypeKind;
 import io.quorate.sql.access.ConstantCondition;
 import java.util.Arrays;
 import java.util.List;
@@ -91,7 +93,10 @@ public sealed interface PlanNode extends RowSource
     /** Keeps the first of the rows that have equal {@code keys}. */
     record Distinct(PlanNode input, List<Expression> keys) implements PlanNode {
         /** Compares the leading columns, which have {@code types}. */
-        static Distinct of(PlanNode input, List<ColumnType> types) {
+        static Distinct of(PlanNode input, List<ColumnType> types, Binding binding) {
+            if (types.stream().anyMatch(type -> type.kind() == TypeKind.JSON)) {
+                binding.recordNeedForJsonTypes();
+            }
             return new Distinct(
                     input,
                     IntStream.range(0, types.size())

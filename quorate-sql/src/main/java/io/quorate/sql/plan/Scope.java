@@ -305,6 +305,10 @@ public final class Scope {
                 throw SqlException.unsupported("an alias of an outer select list in a subquery");
             }
         }
+        if (name.table() != null && entries.isEmpty() && parent == null && !clause.equals("having clause")) {
+            throw new SqlException(
+                    ErrorCode.UNKNOWN_TABLE_REFERENCE, "Unknown table '" + name.table() + "' in " + clause);
+        }
         throw createUnknownColumnError(name, clause);
     }
 }

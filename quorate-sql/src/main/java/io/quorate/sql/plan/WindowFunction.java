@@ -8,8 +8,12 @@ import io.quorate.language.expression.Types;
 import io.quorate.language.function.ExpressionBinder;
 import io.quorate.language.runtime.MemoryAccount;
 import io.quorate.language.syntax.Node;
+import io.quorate.language.syntax.Window;
 import io.quorate.schema.ColumnType;
+import io.quorate.schema.TypeKind;
 import io.quorate.schema.value.Text;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -128,23 +132,36 @@ record WindowFunction(ColumnType type, boolean nullable, Body body) {
         });
     }
 
-    /** A frame with a fixed start is extended row by row, and any other is aggregated again for each row. As in MySQL's temporary tables, arguments and results have their declared scale. */
+    /**
+     * A frame with a fixed start is extended row by row. So is one with a fixed end, from the last row on, if the order of
+     * the rows cannot change the result. Any other is aggregated again for each row. As in MySQL's temporary tables,
+     * arguments and results have their declared scale.
+     */
     private static WindowFunction bindAggregate(Node.WindowCall call, ExpressionBinder binder) {
         AggregateFunction function = AggregateFunction.bindCall(
                 new Node.Aggregate(call.name(), false, call.arguments(), List.of(), Text.of("")),
                 binder,
                 Conversions::toDeclaredScale);
         Expression rounding = Conversions.toDeclaredScale(Expression.ofColumn(function.type(), true, 0));
+        Window window = call.window();
+        TypeKind kind = function.type().kind();
+        boolean isReversed = window.startOffset() > -Window.UNBOUNDED
+                && window.endOffset() >= Window.UNBOUNDED
+                && (kind.isInteger() || kind == TypeKind.DECIMAL || kind.isTemporal());
         return new WindowFunction(function.type(), !call.name().equals("COUNT"), (partition, context) -> {
             MemoryAccount memory = context.getMemory();
             @Nullable Object[] values = new @Nullable Object[partition.rows().size()];
+            List<@Nullable Object[]> rows = isReversed ? partition.rows().reversed() : partition.rows();
             AggregateFunction.Accumulator accumulator = function.factory().apply(context);
             long retainedBytes = memory.getUsedBytes();
             int start = 0;
             int end = 0;
             for (int index = 0; index < values.length; index++) {
-                int frameStart = partition.getFrameStart(call.window(), index);
-                int frameEnd = partition.getFrameEnd(call.window(), index);
+                int reversedIndex = values.length - 1 - index;
+                int frameStart = isReversed ? 0 : partition.getFrameStart(window, index);
+                int frameEnd = isReversed
+                        ? values.length - partition.getFrameStart(window, reversedIndex)
+                        : partition.getFrameEnd(window, index);
                 if (index > 0 && frameStart == start && frameEnd == end) {
                     values[index] = values[index - 1];
                     continue;
@@ -157,13 +174,16 @@ record WindowFunction(ColumnType type, boolean nullable, Body body) {
                 }
                 for (; end < frameEnd; end++) {
                     context.recordEvaluations(1);
-                    accumulator.addRow(partition.rows().get(end));
+                    accumulator.addRow(rows.get(end));
                 }
                 values[index] = rounding.evaluate(new @Nullable Object[] {accumulator.getResult()}, context);
                 retainedBytes += MemoryAccount.estimateValueBytes(values[index]);
                 memory.addBytes(MemoryAccount.estimateValueBytes(values[index]));
             }
             memory.addBytes(retainedBytes - memory.getUsedBytes());
+            if (isReversed) {
+                Collections.reverse(Arrays.asList(values));
+            }
             return values;
         });
     }

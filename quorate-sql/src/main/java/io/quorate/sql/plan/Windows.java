@@ -9,6 +9,7 @@ import io.quorate.language.syntax.Statement;
 import io.quorate.language.syntax.Window;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Binds the window functions of one query. Their values follow all others in a row, the first call's last. */
@@ -23,12 +24,28 @@ final class Windows {
         hasCalls = Stream.concat(
                         query.items().stream().map(Statement.SelectItem::expression),
                         query.selection().orderBy().stream().map(Statement.OrderItem::expression))
-                .anyMatch(node -> node.containsNode(Node.WindowCall.class::isInstance));
+                .anyMatch(Windows::containsCall);
     }
 
     /** Beside a window function, MySQL passes an aggregate through a temporary table, which rounds it. */
     Expression convertOperand(Node node, Expression operand) {
         return hasCalls && node instanceof Node.Aggregate ? Conversions.toDeclaredScale(operand) : operand;
+    }
+
+    /** MySQL also passes through it the other arguments of a function that has a window function in an argument. */
+    List<Expression> convertArguments(Node.Call call, List<Expression> arguments) {
+        if (!hasCalls || arguments.size() != call.arguments().size() || !containsCall(call)) {
+            return arguments;
+        }
+        return IntStream.range(0, arguments.size())
+                .mapToObj(index -> arguments.get(index).constant() || containsCall(call.arguments().get(index))
+                        ? arguments.get(index)
+                        : Conversions.toDeclaredScale(arguments.get(index)))
+                .toList();
+    }
+
+    private static boolean containsCall(Node node) {
+        return node.containsNode(Node.WindowCall.class::isInstance);
     }
 
     boolean isEmpty() {
