@@ -75,8 +75,9 @@ class AnalyticQueryTest extends EngineTestBase {
 
     @Test
     void readsEachRowOnceForFrameWithFixedEnd() {
-        assertThat(first.execute("SELECT MAX(n), MIN(n) FROM (SELECT COUNT(*) OVER (ROWS BETWEEN 1 FOLLOWING AND UNBOUNDED FOLLOWING) n"
-                        + " FROM (SELECT t0.id FROM " + createProduct(18) + ") x) y"))
+        assertThat(first.execute(
+                        "SELECT MAX(n), MIN(n) FROM (SELECT COUNT(*) OVER (ROWS BETWEEN 1 FOLLOWING AND UNBOUNDED FOLLOWING) n"
+                                + " FROM (SELECT t0.id FROM " + createProduct(18) + ") x) y"))
                 .isEqualTo("262143|0");
     }
 

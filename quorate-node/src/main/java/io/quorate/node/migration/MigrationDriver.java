@@ -147,7 +147,8 @@ final class MigrationDriver {
                 .decideNextStep(observation, System.nanoTime())
                 .ifPresent(decision -> executeDecision(decision, migration));
         conflicts = migration.spec().waitOnConflict() ? controller.getConflicts() : List.of();
-        overtaker.advanceQueue(services.migrations().getMigrations().listQueue(migration.spec().tableId()));
+        overtaker.advanceQueue(
+                services.migrations().getMigrations().listQueue(migration.spec().tableId()));
     }
 
     private void executeDecision(Decision decision, Migration migration) {

@@ -172,7 +172,8 @@ public final class ExpressionBinder {
                         ((Node.UserVariable) call.arguments().getFirst()).name(),
                         call.arguments().getLast());
             default -> {
-                FunctionCall bound = new FunctionCall(call, resolver.convertArguments(call, bindArguments(call)), binding);
+                FunctionCall bound =
+                        new FunctionCall(call, resolver.convertArguments(call, bindArguments(call)), binding);
                 yield ParameterDerivation.refuseTruncatedQuotient(bound, FunctionRegistry.bindCall(bound));
             }
         };

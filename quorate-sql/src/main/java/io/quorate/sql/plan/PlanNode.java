@@ -1,7 +1,7 @@
 package io.quorate.sql.plan;
 
-import io.quorate.language.expression.Evaluator;
 import io.quorate.language.expression.Binding;
+import io.quorate.language.expression.Evaluator;
 import io.quorate.language.expression.Expression;
 import io.quorate.language.expression.SortKeys;
 import io.quorate.schema.ColumnType;

@@ -306,7 +306,9 @@ public final class QueryPlanner {
                     : new PlanNode.Project(rows, expressions);
             rows = query.distinct()
                     ? PlanNode.Distinct.of(
-                            rows, outputs.stream().map(Expression::type).toList(), scope.getPlanning().binding())
+                            rows,
+                            outputs.stream().map(Expression::type).toList(),
+                            scope.getPlanning().binding())
                     : rows;
             rows = applyLimit(sorts ? new PlanNode.Sort(rows, ordering, limit, outputs.size()) : rows);
         }

@@ -94,7 +94,8 @@ sealed interface Relation {
         int distinctCount = derived.distinctBranchCount();
         List<PlanNode> parts = new ArrayList<>(sources.subList(distinctCount, sources.size()));
         if (distinctCount > 0) {
-            parts.addFirst(PlanNode.Distinct.of(PlanNode.Append.of(sources.subList(0, distinctCount)), types, planning.binding()));
+            parts.addFirst(PlanNode.Distinct.of(
+                    PlanNode.Append.of(sources.subList(0, distinctCount)), types, planning.binding()));
         }
         return new Computed(
                 entries, new PlanNode.DerivedTable(PlanNode.Append.of(parts), derived.alias()), isCorrelated);

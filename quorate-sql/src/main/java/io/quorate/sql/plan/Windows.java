@@ -38,7 +38,8 @@ final class Windows {
             return arguments;
         }
         return IntStream.range(0, arguments.size())
-                .mapToObj(index -> arguments.get(index).constant() || containsCall(call.arguments().get(index))
+                .mapToObj(index -> arguments.get(index).constant()
+                                || containsCall(call.arguments().get(index))
                         ? arguments.get(index)
                         : Conversions.toDeclaredScale(arguments.get(index)))
                 .toList();
