@@ -31,7 +31,7 @@ The lagging replica serves no reads, and built the whole table in 36 s, or 880,0
 
 | Change | Its own effect | Kept |
 |---|---|---|
-| Each reader uses its own router | All reads had gone through the first one, which completed 35,000 a second. That run (`76fbdddb`, 181,000 rows/s by its log) measured the client. | Yes |
+| Each reader uses its own router | All reads had gone through the first one, which completed 35,000 a second. That run (`76fbdddb`, about 165 s) measured the client. | Yes |
 | Fewer event loops for the routers' connections | Cores of a replica's loops for 1,000 disk reads/s, side by side on different machines: 0.098 with six loops, 0.072 with three, 0.062 with two. | Four of eight, which a new primary needs for its backlog |
 | A loop polls at most once in 1 ms (`94d83489`) | 15 to 20% less time in the loops, for 1.3 ms more at the median. Half of that tick, or one in the routers, gained about a tenth. | No |
 | No thread placement | No difference in periods of 12 s | Unchanged |
