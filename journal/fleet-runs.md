@@ -159,6 +159,7 @@ system, so systemd ran in a namespace on each, and each host ran its own step of
 One machine cannot show that: 600 idle nodes take 20 of its 32 cores, and it has no zone that can be cut off. Hosts with 27 nodes were saturated, so the smallest cluster that can answer has 20 nodes on each of 30 hosts of 8 cores, and four client hosts.
 
 **Question for the third run.** The first two had saturated hosts, and the second measured no direct client. With 15 nodes on each of 39 hosts and the warm-up on all nodes, do both kinds of client meet the 1 s?
+The fourth repeats it on other machines, and asks whether the last changes of the release, to routers, pacing and migrations, keep those results.
 
 ### Method
 
