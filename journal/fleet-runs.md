@@ -205,9 +205,45 @@ One run each. Times are median and worst, in seconds.
 - **The second run's faults began before its tables were loaded.** Both direct clients then waited for their replicas to catch up until the faults had ended, and measured nothing. Its two promotions for silence replaced primaries that had been stalled for 0.6 and 2.7 s, on hosts that lost 25 to 40% of their time.
 - In the third run nine of the 13 long gaps belong to one direct client, whose host lost 37% of its time just then. A direct client of a light group also polls for the primary only every 200 ms. We left the load generator as it is.
 
+### On the release's code
+
+Two runs of 689e33b6 had the third's setting, on one new set of machines. **The fourth lacks the silent zone,** because we failed to start that fault, so the fifth repeated it with new tables and other victims. Its nodes had mostly run for over seven minutes, which favours it.
+
+| | Fourth | Fifth |
+|---|---|---|
+| Rollouts, all with no operator step | Seven of 12 to 32 s | Seven of 13 to 25 s |
+| Groups that passed the check | 120 | 120 |
+| Completed writes; reads | 99.98%; 100% | 99.95%; 100% |
+| Primaries replaced for silence, with no injected fault | 0 | 0 |
+| Switchovers from slow primaries during the faults | 4, from three hosts that were 91 to 97% busy or withheld | 0 |
+| The zone is cut off: to the promotion | | 0.52; 0.81 |
+| Gap through a router; of direct clients | | 0.59; 0.97, and 0.73; 1.07 |
+| Gaps over 1 s | | 2 of 42 |
+| The zone is killed: gap through a router; of direct clients | 0.49; 1.09, and 0.66; 1.64 | 0.38; 0.83, and 0.32; 0.67 |
+| Gaps over 1 s | 6 of 40 | 0 of 42 |
+| One primary is killed: worst gap | 0.40 | 0.74 |
+| From the return of a majority to a write, worst | 0.62 | 4.2; the other eleven took under 1 s |
+
+**A few groups still miss the 1 s.** Four of the fourth's six long gaps had their new primary on one host that lost 38% of its time.
+
 ### What remains
 
-- Detection takes 0.46 s of the second, and up to 0.8 s after a primary has stalled. A shorter timeout [deposes healthy primaries](small-profile.md).
+- The 4.2 s followed the restart of a primary that was its group's third node. It was elected again, one second old and on a host that was 89% busy, and needed 3.3 s for its first write. Only standard nodes rank lower after a restart.
+  Small ones probably should too; that is untried.
+- Detection takes 0.45 s, and up to 0.8 s after a primary has stalled. A shorter timeout [deposes healthy primaries](small-profile.md).
 - After a zone's loss every write needs all three remaining nodes, so one saturated host delays its groups whichever node leads. In the second run a candidate also gave up after 450 ms on such a voter in four groups, and the next attempt added 0.4 s or more.
   A candidate with a bare majority could wait longer. That was not built: a voter that is silent for so long has missed the target anyway.
 - A zone whose 200 nodes start at once saturates its hosts for 10 to 30 s. Their groups stay writable, and some nodes that missed a cut-over install a snapshot.
+
+### The stress cases beside these runs
+
+One run each on a machine with a load average of 30 to 115, so the rates mean little. Most ran on cfe32342, and `growth`, `check-rate`, `memory-growth` and `files-during-long-copy` had four cores instead of seven.
+
+| Case | Exit code | |
+|---|---|---|
+| `gray-primary`, `build-starves-when-disk-bound`, `overload` | 0, on 76fbdddb | The build ended before the second case's comparison at nice 0, which is therefore void |
+| `stalled-readers`, `batch-insert-overload`, `insert-burst`, `disk-bound-overload`, `hot-row-transactions`, `table-larger-than-caches`, `check-rate`, `memory-growth` | 0 | |
+| `growth` | 0 | From 1 to 8 million rows a restart stayed at 3 s. A backup went from 24 to 217 s, and the restart of a ready node from 2.9 to 10.9 s. |
+| `large-transactions` | 1, and 0 on 689e33b6 | Gaps of 1,540 and 233 ms. In the first run a stall of the machine caused a failover during the load, which lost 15 unacknowledged batches of 250 rows. The case does not repeat those, and so reported exactly 3,750 missing rows. |
+| `files-during-long-copy` | **1** | 2.35 times the table, against 2.3. The old table's rows grew from 568 to 823 MiB in the last 20 s before the cut-over. We did not find out whether its compactions were deferred or starved. |
+| `reconnect-storm`, `large-transactions-depose-primary` | 1, on 76fbdddb | [failover-tail.md](failover-tail.md) and [large-transactions.md](large-transactions.md) have later runs |
