@@ -66,4 +66,5 @@ A promotion or a snapshot requests a pass. In a group with traffic that took the
 | No migration is unfinished, even a paused one | It would take the build's budget, and an operator pauses to relieve the group. |
 | Not for a group's first primary | It has no older tables. |
 
-The unit tests cover the schedule. **The rate of such a pass and its effect on clients were not measured.**
+The unit tests cover the schedule. In one run on a loaded machine, with five nodes, 1 million rows with three indexes and 2,000 requests a second, the pass ended about 190 s after a switchover.
+**There was no control, and its effect on clients was not measured.**
