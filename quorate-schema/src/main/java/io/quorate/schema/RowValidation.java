@@ -5,6 +5,9 @@ import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.partitioningBy;
 import static java.util.stream.Collectors.toList;
 
+import io.quorate.base.SqlException;
+import io.quorate.schema.value.ColumnConversion;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -69,5 +72,29 @@ public record RowValidation(TableChange change) {
                                 .orElse(column))
                         .toList());
         return Optional.of(new TableChange(change.source(), target).reuseIndexes(_ -> true));
+    }
+
+    /** Returns whether every row of the source fits the target as it is, also if validations lie between the two. */
+    public boolean isUnnecessary() {
+        return !change.requiresRewrite()
+                && change.target().columns().stream()
+                        .filter(column ->
+                                change.source().findColumnById(column.id()).isEmpty())
+                        .allMatch(RowValidation::acceptsInitialValue);
+    }
+
+    /** A validation can narrow a number or a string so that it excludes the initial value; see {@link #planTarget}. */
+    private static boolean acceptsInitialValue(Column column) {
+        ColumnType type = column.type();
+        if (!type.kind().isNumeric() && !type.kind().isString()) {
+            return true;
+        }
+
+        try {
+            ColumnConversion.convertValue(column.initialValue(), type, column, ZoneOffset.UTC, ConversionVersion.LATEST);
+            return true;
+        } catch (SqlException _) {
+            return false;
+        }
     }
 }

@@ -1,6 +1,7 @@
 package io.quorate.store;
 
 import io.quorate.platform.BlockReader;
+import io.quorate.schema.RowValidation;
 import io.quorate.schema.TableChange;
 import io.quorate.schema.TableDefinition;
 import io.quorate.store.catalog.Catalog;
@@ -87,7 +88,7 @@ public final class ReadView implements AutoCloseable {
 
     private static boolean impliesValidRows(TableDefinition earlier, TableDefinition later) {
         return earlier.primaryKey().keyspaceId() == later.primaryKey().keyspaceId()
-                && !new TableChange(earlier, later).requiresRewrite();
+                && new RowValidation(new TableChange(earlier, later)).isUnnecessary();
     }
 
     private boolean readsShadowKeyspace(TableDefinition table) {

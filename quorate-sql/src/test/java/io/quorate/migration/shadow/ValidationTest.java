@@ -175,6 +175,38 @@ class ValidationTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            INT DEFAULT 300                  | TINYINT                         | false
+            INT DEFAULT -3                   | INT UNSIGNED                    | false
+            DOUBLE DEFAULT -3                | DOUBLE UNSIGNED                 | false
+            DECIMAL(30,0) DEFAULT 1e25       | BIGINT                          | false
+            DECIMAL(9,2) DEFAULT 1000        | DECIMAL(5,2)                    | false
+            VARCHAR(9) DEFAULT 'ab '         | VARCHAR(2)                      | false
+            VARCHAR(9) DEFAULT '€𝄞'          | VARCHAR(9) CHARACTER SET latin1 | false
+            VARBINARY(9) DEFAULT 'abc'       | VARBINARY(2)                    | false
+            BIT(9) DEFAULT 256               | BIT(8)                          | false
+            INT                              | INT NOT NULL                    | false
+            INT DEFAULT 300                  | SMALLINT NOT NULL               | true
+            VARCHAR(9) DEFAULT 'é'           | VARCHAR(9) CHARACTER SET latin1 | true
+            BIT(64) DEFAULT 0xFFFFFFFFFFFFFFFF | BIT(64) NOT NULL                | true
+            YEAR DEFAULT 0                   | YEAR NOT NULL                   | true
+            FLOAT DEFAULT 0.1                | FLOAT NOT NULL                  | true
+            BINARY(3) DEFAULT 'a'            | BINARY(3) NOT NULL              | true
+            SET('a', 'b') DEFAULT ''         | SET('a', 'b') NOT NULL          | true
+            TIMESTAMP DEFAULT '2020-01-01'   | TIMESTAMP NOT NULL              | true
+            """)
+    void letsAViewWithoutAColumnReadItOnlyIfItsInitialValueFits(String addedType, String narrowedType, boolean fits) {
+        try (ReadView withoutColumn = node.getStore().openReadView()) {
+            submitMigration("ADD d " + addedType, false);
+            assertThat(withoutColumn.hasValidRows(getTable())).isTrue();
+
+            cutOver(startMigration("MODIFY d " + narrowedType, false));
+
+            assertThat(withoutColumn.hasValidRows(getTable())).isEqualTo(fits);
+        }
+    }
+
     private static TableDefinition parseTable(String columns) {
         return ((CreateTable) DdlParser.parseStatement(
                         "CREATE TABLE t (id INT PRIMARY KEY, " + columns + ")", TestNode.DATABASE))
