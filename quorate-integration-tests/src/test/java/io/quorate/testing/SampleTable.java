@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
 /** The table {@code shop.items}, with ids from 1 and the same {@code quantity} as {@code id}. */
 public final class SampleTable {
     /** Needs a rewrite, and every initial row fits. */
-    public static final String NARROW_QUANTITY = "ALTER TABLE items MODIFY quantity SMALLINT NOT NULL";
+    public static final String NARROW_QUANTITY = "ALTER TABLE items ALGORITHM=COPY, MODIFY quantity SMALLINT NOT NULL";
 
     private static final int ROW_COUNT = 5_000;
 

@@ -91,7 +91,8 @@ public record RowValidation(TableChange change) {
         }
 
         try {
-            ColumnConversion.convertValue(column.initialValue(), type, column, ZoneOffset.UTC, ConversionVersion.LATEST);
+            ColumnConversion.convertValue(
+                    column.initialValue(), type, column, ZoneOffset.UTC, ConversionVersion.LATEST);
             return true;
         } catch (SqlException _) {
             return false;

@@ -16,6 +16,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -31,6 +32,9 @@ class MigrationControlIT {
     static final ClusterFixture CLUSTER = new ClusterFixture(1);
 
     private static final String REWRITE = "MODIFY price DECIMAL(14,4) NOT NULL, ALGORITHM=COPY";
+    private static final Map<String, String> NARROWING_BY_METHOD = Map.of(
+            "validate", "MODIFY quantity TINYINT",
+            "rewrite", "MODIFY quantity TINYINT, ALGORITHM=COPY");
     private static final String ADD_UNIQUE = "ADD UNIQUE KEY by_zip (zip)";
     private static final String SLOW_RATE = "--max-rows-per-second=5";
     private static final String POSTPONE = "--postpone-cut-over";
@@ -126,7 +130,7 @@ class MigrationControlIT {
 
     @Test
     void waitsOnConflictsAcrossAFailoverUntilTheyAreFixed() throws SQLException {
-        String change = "MODIFY quantity TINYINT NOT NULL";
+        String change = "MODIFY quantity TINYINT NOT NULL, ALGORITHM=COPY";
         MigratingTable table = new MigratingTable(CLUSTER, change);
         table.executeSql(
                 "UPDATE items SET quantity = 999 WHERE id = 7", "UPDATE items SET quantity = NULL WHERE id = 8");
@@ -150,12 +154,10 @@ class MigrationControlIT {
         MigratingTable table = new MigratingTable(CLUSTER);
         table.executeOnBothTables("UPDATE items SET quantity = 999 WHERE id = 7");
 
-        assertSqlError(
-                () -> table.executeSql("ALTER TABLE items MODIFY quantity TINYINT"),
-                1264,
-                "quantity",
-                "999",
-                "primary key 7");
+        for (String change : NARROWING_BY_METHOD.values()) {
+            assertSqlError(
+                    () -> table.executeSql("ALTER TABLE items " + change), 1264, "quantity", "999", "primary key 7");
+        }
         table.assertEqualsExpected();
     }
 
@@ -164,8 +166,14 @@ class MigrationControlIT {
         MigratingTable table = new MigratingTable(CLUSTER);
         table.executeOnBothTables("UPDATE items SET quantity = 999, zip = '10001' WHERE id = 7");
 
-        assertThat(table.runStart("MODIFY quantity TINYINT", "--dry-run").stdout())
-                .contains("\"rewrite\"", "999", "primary key 7");
+        NARROWING_BY_METHOD.forEach((method, change) -> {
+            JsonNode report = table.runStart(change, "--dry-run")
+                    .assertExitCode(1)
+                    .parseJson()
+                    .at("/groups/0");
+            assertThat(report.get("method").asString()).isEqualTo(method);
+            assertThat(report.get("conflicts").toString()).contains("999", "primary key 7");
+        });
         assertThat(table.runStart(ADD_UNIQUE, "--dry-run").assertExitCode(1).stdout())
                 .contains("\"index_build\"", "Duplicate entry '10001'");
         assertThat(table.runStart("DROP COLUMN note", "--dry-run")

@@ -42,7 +42,7 @@ class StoredExpressionIT {
 
     @Test
     void blocksConstraintUntilCopiedAndConcurrentViolationsAreRepaired() throws SQLException {
-        String change = "ADD CHECK (quantity >= 0)";
+        String change = "ADD CHECK (quantity >= 0), ALGORITHM=COPY";
         MigratingTable table = new MigratingTable(CLUSTER, change);
         table.executeSql("UPDATE items SET quantity = -1 WHERE id = 7");
         assertThat(table.runStart(change, "--dry-run").assertExitCode(1).stdout())

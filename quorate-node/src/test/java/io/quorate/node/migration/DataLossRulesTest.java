@@ -23,6 +23,7 @@ import io.quorate.store.StoreFixture;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.ZoneOffset;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -84,6 +85,20 @@ class DataLossRulesTest {
         assertThat(planChange("INT", "DROP c", "m0", policy).getMethod()).isEqualTo(expectedMethod);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            DROP c                         | VALIDATE | 0
+            DROP c, MODIFY d DECIMAL(12,2) | REWRITE  | 2
+            """)
+    void findsALaterValueInTheColumnThatARevertDrops(
+            String clauses, MigrationPlan.Method expectedMethod, int expectedBuildCount) {
+        MigrationPlan plan = planChange("INT, d INT, KEY (id)", clauses, "m0", DataLossPolicy.REJECT);
+
+        assertThat(plan.getMethod()).isEqualTo(expectedMethod);
+        assertThat(plan.listBuiltIndexes()).hasSize(expectedBuildCount);
+        assertThatThrownBy(() -> convertValue(plan, "6")).hasMessageContainingAll("column 'c'", "6");
+    }
+
     @Test
     void refusesAChangeThatMayLoseDataUntilTheGroupCanCheckIt(@TempDir Path directory) {
         try (StoreFixture fixture = new StoreFixture(directory)) {
@@ -121,7 +136,9 @@ class DataLossRulesTest {
 
     private static void convertValue(MigrationPlan plan, String text) {
         Object value = Coercion.coerce(Text.of(text), plan.source().columns().get(1), ZoneOffset.UTC, 0);
-        byte[] row = new RowCodec(plan.source()).encodeRow(new Object[] {1L, value});
+        byte[] row = new RowCodec(plan.source())
+                .encodeRow(Arrays.copyOf(
+                        new Object[] {1L, value}, plan.source().columns().size()));
         RowConverter.createChecked(
                         plan.source(), plan.target(), ZoneOffset.UTC, ConversionVersion.LATEST, plan.selectValueCheck())
                 .convertRow(row, 0, row.length, new ByteWriter());
