@@ -24,7 +24,7 @@ import java.util.UUID;
 import java.util.function.UnaryOperator;
 
 /** Requests the binary log as the admin account, and reads its events without decoding their bodies. */
-final class EventReader implements AutoCloseable {
+public final class EventReader implements AutoCloseable {
     static final int QUERY = 2;
     static final int ROTATE = 4;
     static final int XID = 16;
@@ -36,7 +36,7 @@ final class EventReader implements AutoCloseable {
     private static final int COMMIT_TIME_OFFSET = BODY_OFFSET + 42;
 
     /** The packet of one event, whose first byte precedes the header. */
-    record Event(ByteBuffer packet) {
+    public record Event(ByteBuffer packet) {
         int getType() {
             return packet.get(5);
         }
@@ -54,7 +54,7 @@ final class EventReader implements AutoCloseable {
             return Instant.EPOCH.plus(packet.getLong(COMMIT_TIME_OFFSET) << Byte.SIZE >>> Byte.SIZE, ChronoUnit.MICROS);
         }
 
-        boolean containsText(String text) {
+        public boolean containsText(String text) {
             return StandardCharsets.ISO_8859_1
                     .decode(packet.duplicate())
                     .toString()
@@ -72,7 +72,7 @@ final class EventReader implements AutoCloseable {
         assertThat(client.readPacket().getType()).isEqualTo(Responses.OK);
     }
 
-    EventReader(ClusterFixture cluster, Address address) throws IOException {
+    public EventReader(ClusterFixture cluster, Address address) throws IOException {
         this(
                 address,
                 Credentials.ADMIN_USER,
@@ -89,7 +89,7 @@ final class EventReader implements AutoCloseable {
         return this;
     }
 
-    EventReader requestGtids(String text, boolean stopsAtEnd) throws IOException {
+    public EventReader requestGtids(String text, boolean stopsAtEnd) throws IOException {
         byte[] gtids = encodeGtids(GtidSet.parse(text));
         sendCommand(
                 Command.BINLOG_DUMP_GTID,
@@ -133,7 +133,7 @@ final class EventReader implements AutoCloseable {
     }
 
     /** Reads to the end, closes the connection, and returns the events of the transactions. */
-    List<Event> readTransactions() throws IOException {
+    public List<Event> readTransactions() throws IOException {
         try (client) {
             List<Event> events = new ArrayList<>();
             for (Event event = readEvent(); event != null; event = readEvent()) {

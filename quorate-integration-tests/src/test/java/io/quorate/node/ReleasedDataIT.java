@@ -4,7 +4,9 @@ import static io.quorate.testing.Polling.TIMEOUT;
 import static io.quorate.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorate.binlog.EventReader;
 import io.quorate.platform.Directories;
+import io.quorate.testing.BillingSample;
 import io.quorate.testing.ClusterFixture;
 import io.quorate.testing.SqlAssertions;
 import java.io.IOException;
@@ -36,8 +38,14 @@ class ReleasedDataIT {
     private static final int UPDATED_ID_INTERVAL = 10;
     private static final int DELETED_ID_INTERVAL = 7;
 
+    /** The maximum, so that the node keeps the binary log of an old archive. */
+    private static final int BINLOG_RETENTION_HOURS = 99_999;
+
     @RegisterExtension
-    final ClusterFixture cluster = new ClusterFixture(1).withNodesPerGroup(1).withoutAutomaticStart();
+    final ClusterFixture cluster = new ClusterFixture(1)
+            .withNodesPerGroup(1)
+            .withBinlogRetentionHours(BINLOG_RETENTION_HOURS)
+            .withoutAutomaticStart();
 
     static List<Path> listArchives() throws IOException {
         return Directories.listChildren(ARCHIVE_DIRECTORY);
@@ -67,6 +75,15 @@ class ReleasedDataIT {
                             + " ORDER BY id"))
                     .isEqualTo(expectedRows);
         }
+        if (BillingSample.isInArchive(archive.toFile().getName().replace(".zip", ""))) {
+            try (Connection connection = cluster.connectToNode(NODE);
+                    EventReader reader = new EventReader(
+                            cluster, cluster.getConfig().getNode(NODE).sqlAddress())) {
+                BillingSample.verifyTables(connection);
+                assertThat(reader.requestGtids("", true).readTransactions())
+                        .anyMatch(event -> event.containsText(BillingSample.DROPPED_VALUE));
+            }
+        }
         // A build whose files cannot be read logs an error and starts again.
         assertThat(cluster.getProcess(NODE).getLogFile()).content().doesNotContain(" ERROR ");
     }
@@ -76,6 +93,7 @@ class ReleasedDataIT {
     @EnabledIfSystemProperty(named = RELEASE_PROPERTY, matches = ".+")
     void archivesTheDataOfThisBuild() throws Exception {
         cluster.getCluster().startAll(TIMEOUT);
+        createBillingTables();
         cluster.executeSql(GROUP, "CREATE DATABASE shop");
         cluster.executeSql(
                 GROUP, "CREATE TABLE shop.orders (id INT PRIMARY KEY, name VARCHAR(20) UNIQUE, amount DECIMAL(10,2))");
@@ -119,13 +137,21 @@ class ReleasedDataIT {
                 "CREATE DATABASE shop",
                 "CREATE TABLE shop.items (id INT PRIMARY KEY, label VARCHAR(64), KEY by_label (label))",
                 "INSERT INTO shop.items VALUES (1, 'oak'), (2, 'elm'), (3, NULL)");
+        createBillingTables();
         cluster.runJsonCommand("backup", "create", GROUP, backup.toString());
 
         writeArchive(backup, BACKUP_ARCHIVE_DIRECTORY, "/backup");
     }
 
+    private void createBillingTables() throws SQLException {
+        try (Connection connection = cluster.connectToPrimary(GROUP)) {
+            BillingSample.createTables(connection);
+        }
+    }
+
     private static void writeArchive(Path source, Path archiveDirectory, String archivedPath) throws IOException {
         Path archive = archiveDirectory.resolve(System.getProperty(RELEASE_PROPERTY) + ".zip");
+        Files.deleteIfExists(archive);
         try (FileSystem files = FileSystems.newFileSystem(archive, Map.of("create", true))) {
             Directories.copyRecursively(source, files.getPath(archivedPath));
         }

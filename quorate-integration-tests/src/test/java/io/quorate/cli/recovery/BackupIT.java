@@ -8,6 +8,7 @@ import io.quorate.platform.Directories;
 import io.quorate.replication.Succession;
 import io.quorate.store.ReadView;
 import io.quorate.store.StoreCheckpoint;
+import io.quorate.testing.BillingSample;
 import io.quorate.testing.ClusterFixture;
 import io.quorate.testing.CommandResult;
 import io.quorate.testing.Polling;
@@ -16,6 +17,7 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -107,21 +109,29 @@ class BackupIT {
     }
 
     @ParameterizedTest
-    @CsvSource({"0.1.0, false", "6b45cd6, true", "0.2.0, true"})
-    void verifiesAndRestoresBackupOfEachRelease(String release, boolean isConfirmed) throws Exception {
+    @CsvSource({"0.1.0, 3, false", "6b45cd6, 3, true", "0.2.0, 3, true", "0.3.0, 8, true"})
+    void verifiesAndRestoresBackupOfEachRelease(String release, int rowCount, boolean isConfirmed) throws Exception {
         try (FileSystem archive =
                 FileSystems.newFileSystem(Path.of("src/test/resources/released-backups", release + ".zip"))) {
             Files.delete(backup);
             Directories.copyRecursively(archive.getPath("/backup"), backup);
         }
-        assertThat(verifyBackup().assertExitCode(0).stdout()).contains("rows=3 confirmed=" + isConfirmed);
+        assertThat(verifyBackup().assertExitCode(0).stdout())
+                .contains("rows=" + rowCount + " confirmed=" + isConfirmed);
         RecoveryFixture table = new RecoveryFixture(cluster);
         table.listVoterIds().forEach(table::eraseNode);
 
-        restoreBackup().assertExitCode(0);
+        // Since 0.3.0 a manifest names its cluster. The sample's check writes, while only one node runs.
+        boolean hasSample = BillingSample.isInArchive(release);
+        (hasSample ? restoreBackup("--allow-other-group", "--single-copy") : restoreBackup()).assertExitCode(0);
 
         cluster.startProcess("g1-n1");
         assertThat(table.readRows(cluster.waitForPrimary(GROUP))).containsExactly("1 oak", "2 elm", "3 null");
+        if (hasSample) {
+            try (Connection connection = cluster.connectToPrimary(GROUP)) {
+                BillingSample.verifyTables(connection);
+            }
+        }
     }
 
     @Test
