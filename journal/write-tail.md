@@ -1,7 +1,7 @@
 # What the slowest writes wait for
 
 **Decision: early replies pass a check's marker and resume by themselves, a primary's event loops are at most half busy, and the collector's pauses run in the real-time class.**
-Write p99 before a migration fell from 11 or 12 ms to 4.8 in one run, where 0.2.0 has 5 to 6. **During it, p99 is still 12 ms or more on the disk and 8 on tmpfs, so no run was valid.**
+Write p99 before a migration fell from 11 or 12 ms to about 5, as in 0.2.0. **During it, p99 is still 9 to 10 ms, so no run was valid.**
 
 ## Method
 
@@ -45,6 +45,19 @@ Each row is **one run** of the main job with faults: 3 million rows, unverified,
 The real-time class needs spare time, eight processors and the permission; otherwise the threads keep the normal class. Routers use at most one loop for two processors, because on cold replicas of eight cores
 six loops took a third more processor time for each read than three.
 
+## The result, and the floor of builds
+
+On a quiet host, alternately; `f2bab1fd` verified and with the whole cool-down. It also has the cheaper compactions of the same period.
+
+| | Rows/s | Write p99, ms |
+|---|---|---|
+| 0.2.0 | 254,000; 239,000; 246,000 | 4.9 → 15.1; 5.9 → 15.4; 4.9 → 13.6 |
+| **`f2bab1fd`, a floor of 0.6 processors** | 213,000; 180,000; 180,000 | 5.7 → 9.1; 4.8 → 10.0; 5.1 → 9.8 |
+| A floor of 1.5 (`fd2881f0`), unverified, on another machine | 298,000; 300,000 | 6.0 → 19; 5.0 → 23 |
+| A floor of 1.0, while that host withheld over 70 s a run | 145,000; 113,000 | 13 → 253; 9.5 → 1,107 |
+
+The floor stays at 0.6. At 1.5 the p99 doubles, and one run broke the limits on reads. The runs at 1.0 show only the host. The third run at 0.6 also broke the write window, in stalls of the disk after the cut-over.
+
 ## What failed
 
 - **Real time for replication and the log writer.** The loops then caused most slow writes. Linux moves a real-time thread to any processor without another such thread, so they probably preempt the loops while processors idle.
@@ -55,8 +68,9 @@ six loops took a third more processor time for each read than three.
 
 ## What remains
 
-- **The ratio is harder now:** 1.5 times 4.8 ms is 7.2, which not even tmpfs reaches. With 8 of 32 processors idle, request threads still wait for each other. In a trace on a loaded machine, the client's threads
+- **The ratio is harder now:** 1.5 times 4.8 ms is 7.2, which tmpfs reached only with separate processors for the client. With 8 of 32 processors idle, request threads still wait for each other. In a trace on a loaded machine, the client's threads
   waited 1.6 processors' worth during the migration and 0.06 before. Separate processors for the client gave the best tail, but eight are too few, and nine or ten were not tried.
-- **The log wrote 120 MiB/s on five nodes, 51 of them zeros.** The timed machine did not use [allocated segments](disk-stalls.md#the-zeros-of-a-retained-log), and a retained log reuses none, unlike that of 0.2.0.
+- **The log wrote 120 MiB/s on five nodes, 51 of them zeros.** The timed machine has Linux 6.18 and ext4 without a journal, where [allocated segments are not durable](bugs/bug-allocated-segment-is-not-durable.md), and a retained log reuses none, unlike that of 0.2.0.
+  Dirtying the inode before each sync might make them safe, but no such kernel was available for a test of power loss.
   Where they are allocated, a sync writes 4 KiB more and takes 0.55 ms instead of 0.35 (a loaded machine).
 - **A restarted node's first two collections** copy 30 to 40 MB each, and take 15 ms or more on a loaded machine, while it may be one of three voters.
