@@ -107,6 +107,18 @@ class BuildOrderScenarioTest extends GroupScenario {
     }
 
     @Test
+    void rollsBackIfThePrimaryCannotBuildAndEveryReadyReplicaRefusesTheRole() {
+        Stream.of(n2, n3, n4, n5).forEach(machine -> machine.refusesSwitchover = true);
+        startMigration(1000, 1000, 1000, 1000, 1000);
+        group.scheduler.runFor(500);
+        n1.build = new SimulatedBuild(n1.build.buildId(), 1000, true);
+        group.scheduler.runFor(8000);
+
+        assertThat(n1.process.store.getTables().layout().migrations().getFirst().stage())
+                .isInstanceOf(Stage.RolledBack.class);
+    }
+
+    @Test
     void buildsOnThePrimaryThatMustConfirmAConflict() {
         group.buildOrder = BuildOrder.REPLICAS_FIRST;
         group.submitWrite(n1, WriteKind.ADD_CONFLICT);

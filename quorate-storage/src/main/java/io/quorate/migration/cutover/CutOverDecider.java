@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.quorate.base.ErrorCode;
 import io.quorate.base.Majority;
+import io.quorate.migration.BuildReport;
 import io.quorate.migration.Controls;
 import java.time.Duration;
 import java.util.Collections;
@@ -35,7 +36,7 @@ public final class CutOverDecider {
     /** From this apply lag, the primary's build waits for large writes, which would delay a new primary as well. */
     static final Duration BUSY_PRIMARY_APPLY_LAG = Duration.ofMillis(250);
 
-    /** The least time for which failed builds wait for a silent voter. It covers the restart of a process. */
+    /** The least time for which failed builds wait for a silent voter or a switchover. It covers the restart of a process. */
     static final Duration MIN_SILENT_VOTER_TIMEOUT = Duration.ofSeconds(5);
 
     static final Duration ROUND_TIMEOUT = Duration.ofSeconds(1);
@@ -61,6 +62,11 @@ public final class CutOverDecider {
     /** A sum, because a build with a persistent I/O error leaves the phase FAILED at each repetition. */
     private Duration majorityFailureTime = Duration.ZERO;
 
+    /** The sum of the time for which the primary's build was failed, while every ready voter had refused to replace it. */
+    private Duration refusalTime = Duration.ZERO;
+
+    private OptionalLong lastRefusalNanos = OptionalLong.empty();
+
     private final SwitchoverTargets switchoverTargets = new SwitchoverTargets();
     private Duration inheritedTime = Duration.ZERO;
     private @Nullable Round round;
@@ -82,7 +88,15 @@ public final class CutOverDecider {
      * @param elapsedTime the time since the migration was submitted
      */
     public Decision decideNextStep(List<VoterState> voters, Controls controls, Duration elapsedTime, long nowNanos) {
+        OptionalLong previousRefusalNanos = lastRefusalNanos;
+        lastRefusalNanos = OptionalLong.empty();
         Decision alternative = checkPreconditions(voters, controls, elapsedTime, nowNanos);
+        if (isSwitchoverRefused()) {
+            refusalTime = refusalTime.plusNanos(nowNanos - previousRefusalNanos.orElse(nowNanos));
+            if (refusalTime.compareTo(computeFailureTimeout(elapsedTime)) >= 0) {
+                alternative = new Decision.Rollback(ErrorCode.STORAGE_ERROR, describeRefusal(voters));
+            }
+        }
         if (alternative != null) {
             round = null;
             return alternative;
@@ -100,6 +114,11 @@ public final class CutOverDecider {
         return silentVoterRequiredNanos.isPresent();
     }
 
+    /** Returns whether the primary's build has failed, and every ready voter has refused a switchover. */
+    boolean isSwitchoverRefused() {
+        return lastRefusalNanos.isPresent();
+    }
+
     private @Nullable Decision checkPreconditions(
             List<VoterState> voters, Controls controls, Duration elapsedTime, long nowNanos) {
         Decision failureDecision = decideForFailedBuilds(voters, controls, elapsedTime, nowNanos);
@@ -107,10 +126,7 @@ public final class CutOverDecider {
             majorityReadyNanos = OptionalLong.empty();
             return failureDecision;
         }
-        VoterState primary = voters.stream()
-                .filter(voter -> voter.node().equals(primaryNode))
-                .findAny()
-                .orElseThrow();
+        VoterState primary = findPrimary(voters);
         // Only a primary's build confirms a conflict, so blocked voters count toward replacing one that has not found
         // it.
         boolean countsBlocked = !primary.isReady() && !primary.isBlocked();
@@ -135,6 +151,9 @@ public final class CutOverDecider {
         }
         Duration waitedTime = Duration.ofNanos(nowNanos - majorityReadyNanos.orElseThrow());
         boolean staysBehind = trackPrimaryDelay(primary, nowNanos);
+        if (primary.isFailed() && controls.allowsCutOver() && switchoverTargets.haveAllRefused(ready)) {
+            lastRefusalNanos = OptionalLong.of(nowNanos);
+        }
         if (!primary.isReady()) {
             return decideForUnreadyPrimary(primary, ready, staysBehind, nowNanos);
         }
@@ -167,14 +186,17 @@ public final class CutOverDecider {
         }
         long startNanos = controls.allowsCutOver() ? silentVoterRequiredNanos.orElse(nowNanos) : nowNanos;
         silentVoterRequiredNanos = OptionalLong.of(startNanos);
-        Duration timeout =
-                Collections.max(List.of(MIN_SILENT_VOTER_TIMEOUT, elapsedTime.dividedBy(FAILURE_TIMEOUT_DIVISOR)));
+        Duration timeout = computeFailureTimeout(elapsedTime);
         String reason = describeFailures(failed) + ", and there is no report from " + String.join(", ", silent);
         return nowNanos - startNanos >= timeout.toNanos()
                 ? new Decision.Rollback(ErrorCode.STORAGE_ERROR, reason)
                 : new Decision.Wait(
                         "%s; start a node: the migration rolls back after %d s unless it is paused or postponed"
                                 .formatted(reason, timeout.toSeconds()));
+    }
+
+    private static Duration computeFailureTimeout(Duration elapsedTime) {
+        return Collections.max(List.of(MIN_SILENT_VOTER_TIMEOUT, elapsedTime.dividedBy(FAILURE_TIMEOUT_DIVISOR)));
     }
 
     /** Updates the timers of the primary's delay, and returns whether one has expired. */
@@ -239,6 +261,19 @@ public final class CutOverDecider {
 
     private static List<String> listNodes(List<VoterState> voters, Predicate<VoterState> filter) {
         return voters.stream().filter(filter).map(VoterState::node).toList();
+    }
+
+    private String describeRefusal(List<VoterState> voters) {
+        BuildReport report = requireNonNull(findPrimary(voters).report());
+        return "the build of the primary %s has failed (%s), and every ready node has refused a switchover; see 'quorate status'"
+                .formatted(primaryNode, report.progress().failure());
+    }
+
+    private VoterState findPrimary(List<VoterState> voters) {
+        return voters.stream()
+                .filter(voter -> voter.node().equals(primaryNode))
+                .findAny()
+                .orElseThrow();
     }
 
     private static String describeFailures(List<VoterState> failed) {

@@ -197,8 +197,8 @@ public final class MigrationController {
         // The rollback after that wait would discard the other builds, although the cause of a failure may have passed.
         boolean shouldRetry = !hasRetriedBuilds
                 && migration.controls().allowsCutOver()
-                && decision instanceof Decision.Wait
-                && decider.isWaitingForSilentVoter();
+                && ((decision instanceof Decision.Wait && decider.isWaitingForSilentVoter())
+                        || (decision instanceof Decision.Switchover && decider.isSwitchoverRefused()));
         return shouldRetry ? new Decision.RetryBuilds() : decision;
     }
 }

@@ -22,6 +22,10 @@ final class SwitchoverTargets {
         return target;
     }
 
+    boolean haveAllRefused(List<VoterState> candidates) {
+        return candidates.stream().allMatch(voter -> earlierTargets.contains(voter.node()));
+    }
+
     /**
      * Varies which of several equal targets comes first. A target that accepts a switchover can still fail its promotion,
      * as on a slow log disk, and the primary of the next epoch does not know that.

@@ -239,6 +239,37 @@ class CutOverDeciderTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"0,5000", "380000,20000"})
+    void rollsBackOnceEveryReadyNodeHasRefusedToReplaceAFailedPrimary(long buildMillis, long timeoutMillis) {
+        reportReady(0, "n2", "n3", "n4");
+        report("n1", Phase.FAILED, null, 0, Duration.ZERO);
+        assertThat(List.of(decideAfter(buildMillis), decideAfter(0), decideAfter(0), decideAfter(0)))
+                .allMatch(Decision.Switchover.class::isInstance);
+        assertThat(decideAfter(timeoutMillis - 1)).isInstanceOf(Decision.Switchover.class);
+
+        assertThat(decideAfter(1))
+                .isInstanceOfSatisfying(
+                        Decision.Rollback.class,
+                        rollback -> assertThat(rollback.reason()).contains("primary n1", "refused a switchover"));
+    }
+
+    @Test
+    void countsNoPauseOrRepeatedBuildTowardTheTimeoutOfARefusedSwitchover() {
+        reportReady(0, "n2", "n3", "n4");
+        report("n1", Phase.FAILED, null, 0, Duration.ZERO);
+        Stream.of(0, 0, 0, 0, 3000).forEach(this::decideAfter);
+        controls = new Controls(true, 0, false);
+        assertThat(decideAfter(10_000)).isInstanceOf(Decision.Wait.class);
+        controls = Controls.DEFAULT;
+        report("n1", Phase.BACKFILL, Duration.ofSeconds(1), 0, Duration.ZERO);
+        assertThat(decideAfter(10_000)).isInstanceOf(Decision.Wait.class);
+        report("n1", Phase.FAILED, null, 0, Duration.ZERO);
+
+        assertThat(decideAfter(10_000)).isInstanceOf(Decision.Switchover.class);
+        assertThat(decideAfter(2000)).isInstanceOf(Decision.Rollback.class);
+    }
+
+    @ParameterizedTest
     @CsvSource({"FAILED,false,0", "FAILED,true,0", "BACKFILL,false,15000"})
     void replacesPrimaryThatCannotConfirmConflictsOfMajority(Phase primaryPhase, boolean postponed, long waitMillis) {
         controls = new Controls(false, 0, postponed);
