@@ -1,5 +1,6 @@
 package io.quorate.cli.operation;
 
+import io.quorate.base.Deadline;
 import io.quorate.base.OperationException;
 import io.quorate.cli.common.ClusterCommand;
 import io.quorate.cli.common.Confirmation;
@@ -15,6 +16,9 @@ import picocli.CommandLine.Parameters;
 abstract class PromotionCommand extends ClusterCommand {
     /** Lets the node's own timeout, whose error explains the cause, expire before the request's. */
     static final Duration REPLY_MARGIN = Duration.ofSeconds(1);
+
+    private static final Duration START_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
     record Result(String group, String primary, long epoch, GroupReport before, GroupReport after) {}
 
@@ -44,6 +48,9 @@ abstract class PromotionCommand extends ClusterCommand {
         }
         confirmation.requireConfirmation(validateRequest(view), getErr());
         NodeApi.PromotionResult result = requestPromotion(view);
+        // The replying node knows the new primary before that one accepts writes.
+        Deadline.after(START_TIMEOUT)
+                .waitUntil(() -> getClient().readGroup(group).findPrimary().isPresent(), POLL_INTERVAL);
         GroupReport after = GroupReport.fromView(getClient().readGroup(group));
         String verb = result.primary().equals(before.primary()) ? "remains" : "is now";
         printResult(
