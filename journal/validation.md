@@ -35,12 +35,15 @@ The same check makes the revert of `ADD COLUMN`, which must find later values in
 | Forbid NULL | 118,000 | 549,000 | 7.2 and 44 ms; 23 and 113 ms | 1,278 MiB; 0 |
 | Shorten a `VARCHAR` | 119,000 | 625,000 | 8.9 and 9.7 ms; 6.7 and 9.8 ms | 1,417 MiB; 0 |
 
-That is about five times the rewrite's rate, and far below 2 million rows/s. The first validation missed the latency limits, as its rewrite did, and these runs cannot tell how much of that the host caused. The space in use was not measured.
+That is about five times the rewrite's rate, and far below 2 million rows/s. The first validation missed the latency limits, as its rewrite did, and these runs cannot tell how much of that the host caused. The space in use is in [the check](checks/changes-without-a-copy.md#disk-space).
 
 ## Found on the way
 
 The test of an old snapshot got an empty result in place of error 1213. The planner knows that `c IS NULL` is false for a `NOT NULL` column, and such a query opened no snapshot, so nothing checked the layout.
 A rewrite had the same defect. `StatementAdmission` now checks a snapshot that is already open.
+
+A snapshot from before `ADD COLUMN` has the initial value in every row, and read it even after a validation had narrowed the type to exclude it.
+`RowValidation.isUnnecessary` now checks the initial values of the columns that the snapshot lacks.
 
 ## Queued statements
 
