@@ -15,15 +15,19 @@ five-node groups. The scripts were temporary.
 
 | Run | Compared with |
 |---|---|
-| FUZZ | MySQL 8.4: success or failure, rows, sums, orders and self-joins after each change |
+| About 50 tables with up to 90 random steps each: writes, changes beside open transactions and old snapshots, overtakings, cancels and reverts | MySQL 8.4: success or failure, rows, sums, orders and self-joins after each change |
 | 60,000 rows and 26,000 writes, with nine overtaking columns, through two kills of the primary, two wiped nodes, a left-out node, a pause, a revert, a cancel and a retry | A model, on each node; `group check` |
+| 12,000 writes through two overtaken validations, one with a new index and a left-out node, and one with a stopped node | The same |
 | 259 validations beside writers of unfit rows, half of them in transactions; 50 completed | No unfit row beside a new definition. 27,000 reads of replicas were right. |
-| A MySQL replica of the first fuzz runs and of the run with faults | Rows and columns of 37 tables |
+| A MySQL replica of the random steps and of the first run with faults | Rows and columns of 83 tables |
 | `archive restore` of three points, each replaying those runs: during an overtaken rewrite, after it, and after a validation with a higher scale | The rows at each point |
 | A backup during an overtaken rewrite, restored, overtaken again and resumed; `mysqldump` into MySQL; repair of a corrupt file | Checksums or rows |
 | Server-side prepared statements, cascades, `CREATE TABLE ... LIKE` and a completed import across the changes | Expected values |
 | A rolling upgrade from 0.2.0: rewrites and queueing at version 3, and at version 4 the overtaking of a rewrite that had started at 3 | Each node; `group check` |
 | Rollouts to a group at version 4 and one of 0.2.0, which use different methods; a later key, and a revert | Equal definitions and sums |
+
+Two random runs ended for other reasons. One reached the limit of 65 digits in a sum. In the other, `CHECK (a < 99999999)` on a `VARCHAR(70)` refused `'Ab'`,
+which MySQL accepts although it refuses `'A'` and `'Abc'`; that needs no migration.
 
 The alert rules were read, but not evaluated by Prometheus.
 
