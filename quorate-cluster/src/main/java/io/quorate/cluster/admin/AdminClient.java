@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import tools.jackson.core.JacksonException;
 
 /** Calls the admin API of single processes. Thread-safe; calls block, so use virtual threads for many at once. */
@@ -25,6 +26,10 @@ public final class AdminClient implements AutoCloseable {
     private static final Duration MAX_INITIALIZATION_TIME = Duration.ofSeconds(5);
 
     private static final Endpoint<Empty, String> METRICS = new Endpoint<>("/metrics", true, Empty.class, String.class);
+
+    /** The errors of every release, 0.2.0 included, for an endpoint or an enum constant that a later one has added. */
+    private static final Pattern UNKNOWN_REQUEST =
+            Pattern.compile("^unknown path |^invalid request body: .*not one of the values accepted for Enum");
 
     private final AdminTokens tokens;
     private final HttpTransport transport;
@@ -128,6 +133,14 @@ public final class AdminClient implements AutoCloseable {
         return httpRequest;
     }
 
+    private static String describeError(Address address, ErrorResponse error) {
+        return error.kind() == Kind.INVALID
+                        && UNKNOWN_REQUEST.matcher(error.error()).find()
+                ? "the process at %s runs an earlier release, which does not support this request; upgrade it (%s)"
+                        .formatted(address, error.error())
+                : error.error();
+    }
+
     private static <R> R decodeResponse(Address address, Endpoint<?, R> endpoint, HttpTransport.Response response) {
         try {
             if (response.status() == 200) {
@@ -136,7 +149,7 @@ public final class AdminClient implements AutoCloseable {
                         : Json.MAPPER.readValue(response.body(), endpoint.responseType());
             }
             ErrorResponse error = Json.MAPPER.readValue(response.body(), ErrorResponse.class);
-            throw new OperationException(error.kind(), error.error());
+            throw new OperationException(error.kind(), describeError(address, error));
         } catch (JacksonException e) {
             throw OperationException.ofFailure(
                     "cannot decode the reply to %s from %s, status=%d"

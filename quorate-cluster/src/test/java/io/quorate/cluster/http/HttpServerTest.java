@@ -114,6 +114,17 @@ class HttpServerTest {
     }
 
     @Test
+    void asksForAnUpgradeOfAServerThatLacksAnEndpointOrAnEnumConstant() {
+        routes.addEndpoint(Endpoint.ofCommand("profile", MemoryProfile.class, Greeting.class), _ -> new Greeting(""));
+
+        for (String name : List.of("profile", "later")) {
+            Endpoint<String, Greeting> endpoint = Endpoint.ofCommand(name, String.class, Greeting.class);
+            assertThatThrownBy(() -> client.call(address, endpoint, "tiny", TIMEOUT))
+                    .hasMessageContainingAll(address.toString(), "runs an earlier release", "upgrade it");
+        }
+    }
+
+    @Test
     void servesOnlyHealthAndMetricsWithoutCredentials() throws Exception {
         for (String path : List.of("/health", "/metrics")) {
             assertThat(sendRequest("GET", path, "none", "").statusCode()).isEqualTo(200);
