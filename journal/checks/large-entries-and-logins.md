@@ -26,3 +26,8 @@ counts as an absence for `ReadGate`, but stops reads only on a replica that then
 `da285bde` repeats `linkRange` in `TableFilesTest` if it returns null and the tree version has changed. **It is as strict.** `BulkReader.openSources` returns null
 exactly for such a change, and any other null still fails, at the latest when the compactions have ended. The entries, seeds and comparisons are unchanged, and an exception is not repeated.
 The failure was a race of the test with RocksDB, so the reader needed no fix. Two other cases call `linkRange` without the loop: one reads a single file, which starts no compaction, and the other expects null.
+
+## The stress case
+
+One run of two clients that update 140,000 rows, with five nodes on two cores of a loaded machine, had no promotion, during its bulk load either, and no wrong row. The primary's longest pause was 1,575 ms,
+which the former timeout would not have tolerated. The longest gap in point writes was 3.4 s. The [gap of 9 s](../large-transactions.md#repeated-pauses) did not recur, and remains untraced.

@@ -78,7 +78,8 @@ class ReadGateTest {
         catchUp();
         for (int second = 1; second <= 10; second++) {
             nowNanos += Duration.ofSeconds(1).toNanos();
-            assertThat(gate.allowsReads(Role.PRIMARY, BARRIER_INDEX, 0, nowNanos)).isTrue();
+            assertThat(gate.allowsReads(Role.PRIMARY, BARRIER_INDEX, 0, nowNanos))
+                    .isTrue();
         }
         nowNanos += Duration.ofMillis(pauseMillis).toNanos();
         assertThat(gate.allowsReads(resumedRole, BARRIER_INDEX, 0, nowNanos)).isTrue();
