@@ -200,7 +200,77 @@ Verified, with the cool-down of 60 s and the default configuration, in the order
 The slowest writes of both cold runs, and of the run with 68 ms, waited for the fsync. The first cold run had two stalls of reads and writes of about 1 s, one of them before the migration.
 0.2.0 was not run cold. No verified run found a wrong row or index entry. In the run with 11.1 ms, the slowest 1% of writes waited 3.3 ms in queues, 2.9 for replication and 1.7 for the fsync; before the migration 0.8, 0.8 and 1.6.
 
+## Release 0.3.0
+
+The main job with faults and the default configuration. 0.2.0's servers ran under the newer generator. "Full" is verified, with the cool-down of 60 s; the others are unverified, with 3 to 40 s.
+"Disk" is the device's write rate. Each group of rows had its own machine. The branch `timer-series` has the scripts. **No run was valid,** and no verified run found a wrong row.
+
+| Commit | T0, s | Rows/s | Write p99, ms | Worst write; read window, ms | Other failed limits | Disk before → during, MiB/s | Withheld, s |
+|---|---|---|---|---|---|---|---|
+| 0.2.0 | 8 | 195,287 | 9.9 → 37 | 47; 33 | Void; apply lag | 265 → 344 | 52 |
+| 123609be | 16 | 164,214 | 11.0 → 18.8 | 25.2; 9.5 | | 289 → 358 | 6.9 |
+| 0.2.0, cold | 50 | 216,056 | 5.6 → 29 | 41; 28 | | 74 → 280 | 3.8 |
+| 123609be, cold | 65 | 164,574 | 9.4 → 19.2 | 44; 22 | | 128 → 273 | 2.2 |
+| 0.2.0 | 8 | 280,174 | 6.0 → 12.0 | 12; 5.5 | | 158 → 416 | 0.3 |
+| 123609be | 16 | 139,734 | 12.2 → 95 | 133; 3.8 | Write p99.9 | 246 → 322 | 0.4 |
+| **Second machine** | | | | | | | |
+| 99cdb990 | 16 | 171,545 | 6.8 → 13.3 | 15; 5.9 | | 234 → 326 | 22 |
+| ec663c40 | 16 | 106,786 | 8.1 → 139 | 149; 3.7 | Write p99.9 | 220 → 280 | 7.7 |
+| 99cdb990 | 16 | 128,076 | 15.7 → 36 | 39; 4.1 | | 274 → 294 | 3.5 |
+| 99cdb990, cold | 60 | 156,018 | 8.6 → 23 | 46; 20 | | 103 → 240 | 2.8 |
+| **Third machine** | | | | | | | |
+| 7adb750, its own generator, verified | 8 | 181,120 | 489 → 2,653 | 2,657; 77 | Apply lag | | 96 |
+| **Fourth machine** | | | | | | | |
+| 0.2.0 | 8 | 253,991 | 4.9 → 15.1 | 15; 6.1 | | 143 → 392 | 2.9 |
+| f2bab1fd, full | 16 | 212,837 | 5.7 → 9.1 | 9.8; 6.5 | | 388 → 373 | 2.0 |
+| 0.2.0 | 8 | 239,347 | 5.9 → 15.4 | 17; 5.4 | | 241 → 405 | 0.6 |
+| f2bab1fd, full | 16 | 180,147 | 4.8 → 10.0 | 12; 5.9 | | 213 → 362 | 1.2 |
+| 0.2.0 | 8 | 246,242 | 4.9 → 13.6 | 15; 5.1 | | 128 → 420 | 0.5 |
+| f2bab1fd, full | 16 | 180,326 | 5.1 → 9.8 | 29; 6.2 | | 196 → 359 | 3.2, with its control |
+| **Fifth machine** | | | | | | | |
+| 46125a97, cold, full | 60 | 145,675 | 7.3 → 15.9 | 26.6; 12 | | 80 → 231 | 9.2 |
+| 0.2.0, cold | 50 | 189,239 | 5.7 → 26 | 44; 22 | | 86 → 248 | 11 |
+
+Every run failed the ratio. After the short cool-down, the runs of 0.2.0 in memory also had a node without the new layout.
+
+- **In memory, 0.3.0 is 27% slower than 0.2.0 in the median, with a p99 during the migration that is 35% lower.** The p99 before it is 5.1 ms against 4.9.
+- **Cold, the p99 before the migration is higher than that of 0.2.0** in every run, which alone would make a run invalid.
+- **The disk's state decides more than the code.** The same commit gave 13 and 36 ms on one machine. Some runs stalled at 280 to 350 MiB/s with reads unaffected, and others wrote 420 without a stall.
+  The fourth machine never stalled during a migration, so its figures do not show how much the code gained since 123609be.
+
+Probes of the [write tail](write-tail.md), unverified, as write p99 before → during in ms, with the withheld seconds in parentheses:
+
+| Commit | Runs, in order |
+|---|---|
+| 4be5b138 | Default: 19,378 → failed requests (1,544), 26 → 812 (836). tmpfs: 5.4 → 8.8 (2.6). Zeroed segments: 10.3 → 60 (2.3). Four loops: 10.7 → 25 (2.5). Real-time modes 1 and 2: 11.5 → 43 (0.4), 8.5 → 49 (0.6). Shenandoah: 24.5 → 26 (1.5). Combined, with a budget of 0.45: 5.7 → 30 (6.7). Shorter batches: 18.3 → 31 (0.8) |
+| 28fb3879 | Default: 4.8 → 11.9 (9.7). Writes capped at 56 MiB/s: 35 → 88 (9.9). tmpfs: 3.8 → 8.1 (22). tmpfs, generator on its own cores: 5.5 → 6.9 (3.7). The same on the disk, capped at 72: 8.2 → 12.6 (4.6). Capped at 56, longer warm-up: 6.8 → 13.0 (5.1). tmpfs, eight collector threads: 3.8 → 8.4 (3.3). Capped at 48: 14.3 → 226 (4.2) |
+| fd2881f0 | A budget of 1 core: 145,397 rows/s, 13 → 253 (72); 113,213, 9.5 → 1,107 (71). Of 1.5: 298,060, 6.0 → 19 with failed requests at p99.9 (31); 299,819, 5.0 → 23 (22) |
+
+`bench failover --rows 300000`:
+
+| Commit | Variant | Gaps, ms | Withheld, s |
+|---|---|---|---|
+| d4916595 | `kill` | 57, 59, 67, 80, 51 | 0.9 |
+| d4916595 | `freeze` | 273, 267, 263, 262, 259; **100 reads failed on healthy nodes** | 0.5 |
+| f2bab1fd | `freeze` | 282, 268, 263 | 0.9 |
+| 0.2.0 | `freeze` | 277, 271 | 0.4 |
+| 6ddb7340, which corrects the probable cause of the failed reads | `freeze` | 287, 260, 256, 286, 266 | 197 |
+
+**Transactions of three writes are not held by any commit, and 0.2.0 completed more in each series.** The slowest writes wait 2 s for row locks. In the main job, d4916595 completed 38% of them, at
+189,534 rows/s (1.8 s withheld). With `bench load --rows 1000000 --writes-per-transaction 3`, of 10,000 a second:
+
+| Seed | Transactions/s (withheld seconds), in order |
+|---|---|
+| Random | f2bab1fd: none of the measured ones before the end (0.7). 0.2.0: 58% of them (0.5) |
+| Random | f72269e3: 8,073 (1.7). 6ddb7340: 6,941 (4.2). 1067e675: 7,883 (1.0). 0.2.0: 9,420 (0.5) |
+| 1; the mean of three samples | 9bd9568d: 5,300 (111). 46125a97: 5,800 (77). 0.2.0: 7,500 (11) |
+| 1 | 473a8c55: 2,475 (166). 70bcff38: 6,443 (56). cbed4980: 7,048 (31) |
+
+The size of that loss is unknown. The seed decides where the hottest row comes in a transaction's lock order, and the series with a fixed seed had a noisy host.
+
 ## What went wrong
 
 Omitting the warm-up run was meant to save time, since each run starts new processes. But the first run was the most disturbed one in
 the first three series, and it always belongs to the older commit. That flatters the newer one: read the withheld time before comparing ranges.
+
+The script that summarized the reports omitted the control of the third run of f2bab1fd, and the machine was gone before that was noticed.
