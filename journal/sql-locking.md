@@ -59,3 +59,28 @@ A commit also waited up to 1 ms for its batch to fill. It is now sent at once if
 The peak load needs 10,000, so **it is still not held in transactions of three writes**, and a network lengthens every hold. One more
 option was not built: answering an `UPDATE` early if its reply is the same on the committed and on the pending image. We estimate that it
 would halve the hold, but the reply itself tells an application that the previous holder has committed.
+
+## Transactions are slower than in 0.2.0
+
+`bench load --rows 1000000 --writes-per-transaction 3` on 32 vCPUs offers 10,000 transactions/s. Release 0.2.0 was faster in each of three comparisons, and **the cause was not found.**
+The lock table, the flush and the order of the replies had not changed. The remaining suspects are fewer active event loops, and statements that cost more processor time. The disk was not excluded.
+
+Two waits within the hold were removed. Each reply still follows the commit of everything that its statement has read.
+
+- **A batch that fills.** A commit was sent at once only if a lock already had a waiter. The holder of a hot row that then wrote another recently changed row, or no row, waited up to 1 ms.
+  Such a statement now flushes the batch, unless the entry has left it. That can cost an fsync, so an autocommit statement does not.
+- **The previous holder's event loop.** Its acknowledgement reached the next holder through both sessions' loops. The replication thread now releases the dependents.
+
+Each figure is one short run. The host withheld the seconds in brackets, and the rates follow those more than the code, so **no change has an established gain,** and the first was not timed alone.
+The seed matters too, because it sets the hottest row's position in each transaction.
+
+| Transactions/s | Random seeds | `--seed 1` |
+|---|---|---|
+| 0.2.0 | 9,420 [0.5] | 6,755 to 8,282 [11] |
+| Before | 6,941 [4.2] | 5,202 to 6,190 [77] |
+| **Both changes** | 7,883 [1.0] | 4,264 to 6,344 [111]; 6,443 [56] |
+| Also no further batch for 1 ms after a flush, whose fsync the next holder would wait for (`f72269e3`) | 8,073 [1.7] | |
+| Both changes, and all event loops active while 64 sessions wait for locks (`473a8c55`) | | 2,475 [166] |
+| All four (`cbed4980`) | | 7,048 [31] |
+
+The last two changes were not kept, because they also affect other load. The peak load is still not held. Next, repeat these runs with one seed on a quiet host, and trace the steps of one hold.
