@@ -15,6 +15,7 @@ and in the data directory a binary log with the value of a dropped column.
 | 6d80e331 | 200,000 from 7,000,000 | 13, all by [one liveness bug](../bugs/bug-refused-switchover-hangs-migration.md); no promise was violated |
 | The same with the fix | The same | 0 |
 | c8e06999 | 200,000 from 8,000,000 | 0 |
+| 5d945cd8 | 200,000 from 9,000,000 | 0 |
 
 ## Rolling upgrade from 0.2.0
 
