@@ -32,6 +32,9 @@ class JoinDifferentialIT {
         ComparisonReport report = new ComparisonReport();
         try (Connection quorate = CLUSTER.connectToPrimary("g1");
                 Connection mysql = MYSQL.openConnection()) {
+            // MySQL's join orders depend on row counts, which a background thread would recompute at any time.
+            assertThat(Outcome.executeStatement(mysql, "SET GLOBAL innodb_stats_auto_recalc = OFF"))
+                    .isInstanceOf(Outcome.Update.class);
             for (long seed : Seeds.listSeeds().toArray()) {
                 ServerPair servers = new ServerPair(quorate, mysql, "joins" + seed, report);
                 // The pair's limit makes MySQL fail where it plans a range for each outer row.

@@ -50,7 +50,7 @@ class Level0MergerTest {
     }
 
     @Test
-    void mergesEachGroupOfFilesOnceUntilTheRunsReachTheirLimit() {
+    void mergesEachGroupOfFilesOnceUntilTheRunsReachTheirLimit() throws RocksDBException {
         for (int runCount = 1; runCount <= MAX_RUN_COUNT; runCount++) {
             flushAndMergeGroup(runCount);
         }
@@ -137,7 +137,7 @@ class Level0MergerTest {
     }
 
     @Test
-    void resumesCompactionsWhenMergesFallBehind() {
+    void resumesCompactionsWhenMergesFallBehind() throws RocksDBException {
         CompletableFuture<Void> release = new CompletableFuture<>();
         fixture.getStore().getMaintenance().scheduleMerge(rows, release::join);
         try {
@@ -153,7 +153,7 @@ class Level0MergerTest {
     }
 
     @Test
-    void resumesCompactionsWhenAMergeIsRefused() {
+    void resumesCompactionsWhenAMergeIsRefused() throws RocksDBException {
         RocksOptions options = fixture.getStore().getGeneration().database().getOptions();
         flushFiles(FILES_PER_RUN, 2);
         options.setTotalFileLimit(0);
@@ -205,7 +205,8 @@ class Level0MergerTest {
     }
 
     /** RocksDB rewrites a level 0 that is far smaller than its base level as one file of level 0. */
-    private void waitForCompaction() {
+    private void waitForCompaction() throws RocksDBException {
+        assertThat(areCompactionsSuspended()).isFalse();
         waitUntil("level 0 is compacted", () -> rows.countLevel0Files() <= 1);
     }
 
