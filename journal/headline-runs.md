@@ -55,3 +55,33 @@ One run each, with faults (`--t0 80s`), not verified, with a cool-down of 30 s. 
 | `316595c2`, twelve tasks | 232,580 | 33.8 → 69 | 207; 1,765 | 177; 34 | 1.9 of one reader |
 
 Two more loads, of 28 and 20 million rows, served the comparisons above and were stopped without a report.
+
+## The release's runs
+
+`b1cdec77` with its defaults, verified, with the cool-down of 60 s, on two sets of machines. **None was valid, and all rows and index entries were right in each.** The in-memory runs have 20 million rows and no memory limit.
+
+| Run | T0, s | Rows/s | Write p99 before → during, ms | Worst 10 s: writes; reads, ms | Gaps: kill; cut-over, ms | Note |
+|---|---|---|---|---|---|---|
+| Cold, no faults | | 158,446 | 27 → 5,981 | 6,094; 386 | None; 51 | The replicas were ready at 119 to 145 s, the primary at 202. |
+| **Cold** | 202 | **170,740** | 24 → 1,524 | 1,653; 5,679 | 136; 44 | The read window is that of a backlog before the migration. |
+| **Cold** | 140 | **177,157** | 40 → 3,615 | 3,668; 485 | 179; 31 | The hosts withheld at most 0.3 cores. |
+| **Cold,** second set | 140 | **159,615** | 555 → 1,603 | 1,661; 6,367 | 155; 14 | Apply lag p99 was 1,087 ms. |
+| Its control | 140 | | 20 → 40 | 60; unanswered | 126 | A reader's host withheld 4.5 cores, so 89% of the reads completed. |
+| In memory, no faults, second set | | 227,764 | 102 → 177 | 219; 24 | None; 25 | The replicas were ready at 42 to 49 s, the primary at 88. |
+| In memory, second set | 88 | 323,732 | 47 → 184 | 207; 1,185 | 186; 81 | |
+| In memory | 60 | 341,396 | 19 → 56 | 199; 53 | 109; 28 | |
+| In memory | 60 | 513,034 | 38 → 52 | 67; 157 | None; 13 | **Void:** the cut-over preceded the primary's kill. |
+
+The first T0 was measured with a slow primary. The later cold runs use 140 s, about the time of its replicas, which moves their faults earlier.
+
+**Why the cold runs fail, and by how much**
+
+1. **The limit of 25 ms is missed without a migration.** A write needs two round trips, a disk read and an fsync, and has a median of 8 to 14 ms. The control's write p99 was 40 ms, and its ratio 2.0.
+2. **Two replicas cannot serve 50,000 cold reads/s.** That is their number after each later kill, until the killed node is warm. The reads' backlog lasts about 10 s.
+3. **Compactions return after about 140 s,** when the merged files reach their bounds. In the run with 177,157 rows/s they then took 1.45 cores of the primary, and writes fell behind by up to 3.7 s until 18 s after the cut-over.
+   The tuning run `afa8fc26` held every write within 141 ms, and the release's runs did not repeat that. The machines' speed varies, also with no time withheld; a regression between the two commits is not excluded.
+
+**The third cause matters most for a real table,** whose migration lasts for hours and so has no benefit from the merged files. At peak load such a node needs more than these eight cores.
+The next steps are a lower write amplification in the steady state, and cheaper reads: a replica spends about 130 µs on each.
+
+The routers and the load generator also need five machines at half of their capacity. Of about 25 client machines used, at least seven had a host that withheld two cores or more during a run.
