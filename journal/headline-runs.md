@@ -81,7 +81,7 @@ The first T0 was measured with a slow primary. The later cold runs use 140 s, ab
 3. **Compactions return after about 140 s,** when the merged files reach their bounds. In the run with 177,157 rows/s they then took 1.45 cores of the primary, and writes fell behind by up to 3.7 s until 18 s after the cut-over.
    The tuning run `afa8fc26` held every write within 141 ms, and the release's runs did not repeat that. The machines' speed varies, also with no time withheld; a regression between the two commits is not excluded.
 
-**The third cause matters most for a real table,** whose migration lasts for hours and so has no benefit from the merged files. At peak load such a node needs more than these eight cores.
+**The third cause matters most for a real table,** whose migration lasts for hours and so has no benefit from the merged files. At peak load and an unthrottled rate, such a node probably needs more than these eight cores.
 The next steps are a lower write amplification in the steady state, and cheaper reads: a replica spends about 130 µs on each.
 
 The routers and the load generator also need five machines at half of their capacity. Of about 25 client machines used, at least seven had a host that withheld two cores or more during a run.
