@@ -230,11 +230,16 @@ The main job with faults and the default configuration. 0.2.0's servers ran unde
 | **Fifth machine** | | | | | | | |
 | 46125a97, cold, full | 60 | 145,675 | 7.3 → 15.9 | 26.6; 12 | | 80 → 231 | 9.2 |
 | 0.2.0, cold | 50 | 189,239 | 5.7 → 26 | 44; 22 | | 86 → 248 | 11 |
+| **Sixth machine** | | | | | | | |
+| 5d945cd8, 10 million rows; `--timeout` ended it before the verification | 45 | 152,143 | 11.6 → 2,123 | 2,227; 176 | Both p99.9; cut-over gap 27 ms | 273 → 344 | 584; 217 during the migration |
+| 0.2.0, 10 million rows | 28 | 224,823 | 5.3 → 102 | 131; 27 | Write p99.9 | 172 → 449 | 67; 42 during the migration |
+| 5d945cd8, cold, full | 60 | 161,778 | 5.3 → 11.8 | 19; 7.8 | | 74 → 252 | 44; 0.7 during the migration |
 
-Every run failed the ratio. After the short cool-down, the runs of 0.2.0 in memory also had a node without the new layout.
+Every run failed the ratio. After the short cool-down, the runs of 0.2.0 with 3 million rows also had a node without the new layout.
 
 - **In memory, 0.3.0 is 27% slower than 0.2.0 in the median, with a p99 during the migration that is 35% lower.** The p99 before it is 5.1 ms against 4.9.
-- **Cold, the p99 before the migration is higher than that of 0.2.0** in every run, which alone would make a run invalid.
+- **Cold, the p99 before the migration is higher than that of 0.2.0** in three runs of four, which alone makes a run invalid. The last cold run failed only the ratio.
+- **At 10 million rows, the one pair does not show whether 0.3.0 is worse:** the host withheld 3.3 cores from its migration, and 0.9 from that of 0.2.0.
 - **The disk's state decides more than the code.** The same commit gave 13 and 36 ms on one machine. Some runs stalled at 280 to 350 MiB/s with reads unaffected, and others wrote 420 without a stall.
   The fourth machine never stalled during a migration, so its figures do not show how much the code gained since 123609be.
 
