@@ -203,7 +203,7 @@ The slowest writes of both cold runs, and of the run with 68 ms, waited for the 
 ## Release 0.3.0
 
 The main job with faults and the default configuration. 0.2.0's servers ran under the newer generator. "Full" is verified, with the cool-down of 60 s; the others are unverified, with 3 to 40 s.
-"Disk" is the device's write rate. Each group of rows had its own machine. The branch `timer-series` has the scripts. **No run was valid,** and no verified run found a wrong row.
+"Disk" is the device's write rate. Each group of rows had its own machine. Commit `9f44fd5c` has the scripts. **No run was valid,** and no verified run found a wrong row.
 
 | Commit | T0, s | Rows/s | Write p99, ms | Worst write; read window, ms | Other failed limits | Disk before → during, MiB/s | Withheld, s |
 |---|---|---|---|---|---|---|---|
