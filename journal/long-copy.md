@@ -66,3 +66,24 @@ The later two were stopped early and not verified. Other changes lie between the
 
 A throttled build let eight files gather in level 0 and [gained no bytes](migration-compactions.md) by it. The slowest seconds of the second run coincided with compactions of 1.5 to 1.9 cores on the primary, so such a build now defers nothing.
 The third run does not show that this lowers the peak of the files, and its latencies differ in both directions.
+
+## The hour
+
+One run of f2bab1fd: `bench long-copy --supervised --router --readers r1,r2,r3,r4`, on the machines of the last two rehearsals. **It finished, and was not valid.**
+The cut-over came at 60 minutes, after 31 kills, of which 11 hit the primary. These figures are from its progress log, which samples the nodes every 5 s.
+
+| | Result | Limit |
+|---|---|---|
+| Write and read p99 of the median second | **59 ms;** 25 ms | 25 ms in every 10 s |
+| A node's files over the table | **2.9** after the first absence, and 2.7 after the last snapshot. Other nodes had 2.0 to 2.3 near the end. | 2.3 |
+| Least free disk | 2.8 GiB | |
+| Resident memory, 95th percentile of the first and last third | 1,700 and 1,848 MiB | 15% more |
+| The feed's lag: median, highest sample | 47 ms, 910 ms | |
+| From the return after 10 minutes until the replica served | 3 minutes | |
+| The same with a snapshot of about 11 GiB | 4.5 minutes; its build was then level with the others | 2 points |
+
+- **A long replay outruns the compactions.** Apply slows down only from 40 files in level 0, so the returning replica gathered 6 GiB of backlog with three cores of compactions, and needed 3 more minutes to clear it.
+  Slowing the replay by the size of that backlog would trade time for space, and was not built.
+- **The host of the writers' machine withheld 2 to 4 of its 8 cores** from minute 11 to at least 19. Writes fell to 19,000 a second while the primary had three idle cores, and their backlog lasted until minute 23. The first absence therefore missed fewer writes than at peak load.
+- **The machine of one node was lost** at minute 37, while the erased node received its snapshot. The group continued. An empty machine replaced it by hand at minute 48, and installed a snapshot of 14 GiB.
+  One restart failed for that reason. Nodes were not sampled in those 11 minutes, and the benchmark counted the replaced node as faulted until the end, so it is not verified.
