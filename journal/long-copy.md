@@ -69,21 +69,27 @@ The third run does not show that this lowers the peak of the files, and its late
 
 ## The hour
 
-One run of f2bab1fd: `bench long-copy --supervised --router --readers r1,r2,r3,r4`, on the machines of the last two rehearsals. **It finished, and was not valid.**
-The cut-over came at 60 minutes, after 31 kills, of which 11 hit the primary. These figures are from its progress log, which samples the nodes every 5 s.
+One run of f2bab1fd: `bench long-copy --supervised --router --readers r1,r2,r3,r4`, on the machines of the last two rehearsals. **It finished, broke limits, and was void,** because the generator sent 6.2 ms late at p99.
+The cut-over came after 3,646 s, after 31 kills, of which 11 hit the primary. The figures are from its report and its progress log.
 
 | | Result | Limit |
 |---|---|---|
 | Write and read p99 of the median second | **59 ms;** 25 ms | 25 ms in every 10 s |
-| A node's files over the table | **2.9** after the first absence, and 2.7 after the last snapshot. Other nodes had 2.0 to 2.3 near the end. | 2.3 |
+| Worst 10 s of writes; of reads | **86 s; 14.5 s** | 25 ms |
+| Gap at the cut-over | **57 ms** | 25 ms |
+| Gaps at the 11 failovers | 108 to 195 ms | |
+| Load completed; apply lag p99 | 100%; 258 ms | 99%; 1 s |
+| Progress lost by a restart; by a snapshot | None; none | 1; 2 points |
+| A node's files over the table | **2.98** after the first absence, and 2.7 after the last snapshot. Other nodes had 2.0 to 2.3 near the end. | 2.3 |
 | Least free disk | 2.8 GiB | |
-| Resident memory, 95th percentile of the first and last third | 1,700 and 1,848 MiB | 15% more |
-| The feed's lag: median, highest sample | 47 ms, 910 ms | |
+| Resident memory, 95th percentile of the first and last third | 1,690 and 1,841 MiB | 15% more |
+| The feed's lag: median, highest | 47 ms, 1.1 s | |
 | From the return after 10 minutes until the replica served | 3 minutes | |
-| The same with a snapshot of about 11 GiB | 4.5 minutes; its build was then level with the others | 2 points |
+| The same with a snapshot of about 11 GiB | 4.5 minutes | |
 
 - **A long replay outruns the compactions.** Apply slows down only from 40 files in level 0, so the returning replica gathered 6 GiB of backlog with three cores of compactions, and needed 3 more minutes to clear it.
   Slowing the replay by the size of that backlog would trade time for space, and was not built.
 - **The host of the writers' machine withheld 2 to 4 of its 8 cores** from minute 11 to at least 19. Writes fell to 19,000 a second while the primary had three idle cores, and their backlog lasted until minute 23. The first absence therefore missed fewer writes than at peak load.
+- **Reads waited up to 14 s** after the return from the second absence and around the loss below. In the first case a quarter of them were late, which is one reader's share, and a reader's host had withheld two cores shortly before. The cause was not isolated.
 - **The machine of one node was lost** at minute 37, while the erased node received its snapshot. The group continued. An empty machine replaced it by hand at minute 48, and installed a snapshot of 14 GiB.
   One restart failed for that reason. Nodes were not sampled in those 11 minutes, and the benchmark counted the replaced node as faulted until the end, so it is not verified.
