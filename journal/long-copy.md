@@ -78,6 +78,7 @@ The cut-over came after 3,646 s, after 31 kills, of which 11 hit the primary. Th
 | Worst 10 s of writes; of reads | **86 s; 14.5 s** | 25 ms |
 | Gap at the cut-over | **57 ms** | 25 ms |
 | Gaps at the 11 failovers | 108 to 195 ms | |
+| Lost writes, differences or bad reads: 27,180,118 rows on four nodes, and 112 million changes in the feed | None | None |
 | Load completed; apply lag p99 | 100%; 258 ms | 99%; 1 s |
 | Progress lost by a restart; by a snapshot | None; none | 1; 2 points |
 | A node's files over the table | **2.98** after the first absence, and 2.7 after the last snapshot. Other nodes had 2.0 to 2.3 near the end. | 2.3 |
