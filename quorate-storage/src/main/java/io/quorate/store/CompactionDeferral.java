@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * references to the keyspaces. Thread-safe.
  */
 public final class CompactionDeferral implements AutoCloseable {
-    private static final Duration UPDATE_INTERVAL = Duration.ofMillis(500);
+    private static final Duration UPDATE_INTERVAL = Duration.ofMillis(500 / Integer.getInteger("tree.divisor", 1));
 
     /**
      * All levels above the last may together hold this share of the source's last levels. Leveled compaction leaves 11%

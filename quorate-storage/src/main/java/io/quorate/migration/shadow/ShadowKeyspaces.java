@@ -67,7 +67,7 @@ record ShadowKeyspaces(
                 sourceKeyspaces,
                 Stream.concat(served, parts.stream().filter(listWritten()::contains))
                         .toList(),
-                () -> environment.throttle().getMaxRowsPerSecond() > 0);
+                () -> false);
     }
 
     @Override
