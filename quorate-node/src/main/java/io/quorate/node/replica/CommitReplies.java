@@ -81,6 +81,9 @@ final class CommitReplies {
     /** Returns the commits up to {@code lastIndex}, which is committed, for the apply thread to complete. */
     Queue<PendingCommit> takeCommits(long lastIndex, Duration applyLag) {
         boolean isApplyPrompt = applyLag.compareTo(MAX_LAG_FOR_EARLY_ACKNOWLEDGEMENT) < 0;
+        if (isApplyPrompt) {
+            acknowledgeWaitingCommits();
+        }
         Queue<PendingCommit> commits = new ArrayDeque<>();
         removeThrough(unqueued, lastIndex, commit -> {
             commits.add(commit);
@@ -88,6 +91,21 @@ final class CommitReplies {
                     .add(commit);
         });
         return commits;
+    }
+
+    /**
+     * Resumes early replies once the entry or the lag that suspended them has passed. Under a backlog some commit always
+     * awaits apply, whose small writes would then limit the write rate for good (journal/write-tail.md).
+     */
+    private void acknowledgeWaitingCommits() {
+        while (!awaitingApply.isEmpty()
+                && (isApplied(awaitingApply.getFirst()) || tryAcknowledge(awaitingApply.getFirst()))) {
+            acknowledged.add(awaitingApply.removeFirst());
+        }
+    }
+
+    private boolean isApplied(PendingCommit commit) {
+        return commit.getIndex() <= apply.getAppliedIndex();
     }
 
     /** {@code result} is null for an entry that a snapshot covers, whose apply this node never sees. Thread-safe. */
@@ -108,7 +126,7 @@ final class CommitReplies {
         }
         for (PendingCommit commit :
                 Stream.concat(awaitingApply.stream(), unqueued.stream()).toList()) {
-            if (commit.getIndex() > apply.getAppliedIndex() && !tryAcknowledge(commit)) {
+            if (!isApplied(commit) && !tryAcknowledge(commit)) {
                 break;
             }
         }
@@ -132,7 +150,8 @@ final class CommitReplies {
         if (commit.isViewMarker()) {
             return true;
         }
-        if (!commit.isCertainToApply(apply.getCatalog())) {
+        // The applied index is read second, so that the catalog is not from after the entry, which may have been rejected.
+        if (!commit.isCertainToApply(apply.getCatalog()) || isApplied(commit)) {
             return false;
         }
         // Set first, because the reply to a router carries this index.

@@ -72,6 +72,30 @@ class CommitRepliesTest {
     }
 
     @Test
+    void resumesEarlyRepliesWhenTheLagHasPassed() {
+        addCommits(write, write, write);
+        replies.takeCommits(3, LONG_LAG);
+
+        replies.takeCommits(4, Duration.ZERO);
+
+        assertThat(events).containsExactly("2 acknowledged", "3 acknowledged", "4 acknowledged");
+    }
+
+    @Test
+    void resumesEarlyRepliesOnlyAfterTheApplyOfAnUncertainEntry() {
+        byte[] savedState = new CheckEntry(CheckEntry.NO_VIEW, new byte[1]).encode();
+        addCommits(savedState, write, write, write);
+        replies.takeCommits(3, Duration.ZERO);
+        replies.takeCommits(4, Duration.ZERO);
+        assertThat(events).isEmpty();
+
+        fixture.applyPayload(savedState);
+        replies.takeCommits(5, Duration.ZERO);
+
+        assertThat(events).containsExactly("3 acknowledged", "4 acknowledged", "5 acknowledged");
+    }
+
+    @Test
     void acknowledgesCommittedWritesAtAStepDownDespiteApplyLag() {
         addCommits(write, write, write);
         replies.takeCommits(2, LONG_LAG);
