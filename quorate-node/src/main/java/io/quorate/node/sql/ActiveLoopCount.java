@@ -14,7 +14,7 @@ final class ActiveLoopCount {
     /** Longer than a garbage collection and its backlog, which more loops would not shorten. */
     static final long SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-    /** The demand on a saturated loop is unknown, so all loops become active. */
+    /** The demand on a saturated loop is unknown, like that on a new primary, so all loops become active. */
     private static final double SATURATED_UTILIZATION = 0.98;
 
     /** The mean of the active loops over at least {@link #GROWTH_INTERVAL_NANOS}. */
@@ -29,6 +29,12 @@ final class ActiveLoopCount {
     /** Lowers both utilizations while a migration runs, whose bursts would saturate the loops (journal/migration-bursts.md). */
     private static final double MIGRATION_HEADROOM = 0.2;
 
+    /**
+     * The same for a primary. A loop that is 80% busy needs four times a pause to work it off, which doubled the write p99
+     * (journal/write-tail.md).
+     */
+    private static final double PRIMARY_HEADROOM = 0.3;
+
     /** The expected rise of the demand at the start of a migration, which adds work to each write and runs it uncompiled. */
     private static final double MIGRATION_START_FACTOR = 1.5;
 
@@ -37,8 +43,10 @@ final class ActiveLoopCount {
 
     private final int maxCount;
     private final BooleanSupplier migrationDetector;
+    private final BooleanSupplier primaryDetector;
     private volatile int count;
     private boolean wasMigrating;
+    private boolean wasPrimary;
 
     /** The demand, in saturated loops, over the latest period of at least {@link #GROWTH_INTERVAL_NANOS}. */
     private double busyLoopCount;
@@ -46,7 +54,8 @@ final class ActiveLoopCount {
     private long intervalStartNanos;
     private long intervalBusyNanos;
 
-    ActiveLoopCount(int maxCount, BooleanSupplier migrationDetector, long nowNanos) {
+    ActiveLoopCount(int maxCount, BooleanSupplier migrationDetector, BooleanSupplier primaryDetector, long nowNanos) {
+        this.primaryDetector = primaryDetector;
         this.maxCount = maxCount;
         this.migrationDetector = migrationDetector;
         count = maxCount;
@@ -66,8 +75,9 @@ final class ActiveLoopCount {
             busyLoopCount = (double) intervalBusyNanos / intervalNanos;
         }
         boolean isMigrating = migrationDetector.getAsBoolean();
-        double headroom = isMigrating ? MIGRATION_HEADROOM : 0;
-        if (utilization >= SATURATED_UTILIZATION) {
+        boolean isPrimary = primaryDetector.getAsBoolean();
+        double headroom = Math.max(isMigrating ? MIGRATION_HEADROOM : 0, isPrimary ? PRIMARY_HEADROOM : 0);
+        if (utilization >= SATURATED_UTILIZATION || (isPrimary && !wasPrimary)) {
             startInterval(maxCount, nowNanos);
         } else if (isMigrating && !wasMigrating) {
             startInterval(
@@ -79,6 +89,7 @@ final class ActiveLoopCount {
             startInterval(Math.min(count, computeRequiredCount(busyLoopCount, headroom)), nowNanos);
         }
         wasMigrating = isMigrating;
+        wasPrimary = isPrimary;
     }
 
     private static int computeRequiredCount(double demandLoopCount, double headroom) {

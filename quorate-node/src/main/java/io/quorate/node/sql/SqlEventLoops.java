@@ -19,12 +19,12 @@ final class SqlEventLoops {
     private final List<EventLoop> loops = new ArrayList<>();
     private final AtomicInteger sessionCounter = new AtomicInteger();
 
-    SqlEventLoops(int maxCount, BooleanSupplier isMigrating) {
-        this(maxCount, READ_SLOT_COUNT, isMigrating);
+    SqlEventLoops(int maxCount, BooleanSupplier isMigrating, BooleanSupplier isPrimary) {
+        this(maxCount, READ_SLOT_COUNT, isMigrating, isPrimary);
     }
 
-    SqlEventLoops(int maxCount, int readSlotCount, BooleanSupplier isMigrating) {
-        activeLoops = new ActiveLoopCount(maxCount, isMigrating, System.nanoTime());
+    SqlEventLoops(int maxCount, int readSlotCount, BooleanSupplier isMigrating, BooleanSupplier isPrimary) {
+        activeLoops = new ActiveLoopCount(maxCount, isMigrating, isPrimary, System.nanoTime());
         group = NettyTransport.createEventLoopGroup(
                 "sql",
                 maxCount,

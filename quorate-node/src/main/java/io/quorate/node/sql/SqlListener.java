@@ -76,7 +76,7 @@ public final class SqlListener implements AutoCloseable {
                 ConcurrentHashMap.newKeySet());
         // A read that waits for the disk cannot be interrupted, but its router repeats it after a reset.
         publisher = new NodeStatePublisher(backend, this::resetRouterConnections);
-        eventLoops = new SqlEventLoops(eventLoopCount, () -> backend.engine().hasRunningMigration());
+        eventLoops = new SqlEventLoops(eventLoopCount, () -> backend.engine().hasRunningMigration(), () -> backend.commits().getWritableEpoch() != CommitService.NO_EPOCH);
         routers = new RouterConnections(
                 context,
                 publisher,

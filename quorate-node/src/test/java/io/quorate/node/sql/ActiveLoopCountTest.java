@@ -8,7 +8,8 @@ class ActiveLoopCountTest {
     private static final long SAMPLE_NANOS = ActiveLoopCount.SAMPLE_NANOS;
 
     private boolean isMigrating;
-    private final ActiveLoopCount activeLoops = new ActiveLoopCount(8, () -> isMigrating, 0);
+    private boolean isPrimary;
+    private final ActiveLoopCount activeLoops = new ActiveLoopCount(8, () -> isMigrating, () -> isPrimary, 0);
     private long nowNanos;
 
     @Test
@@ -53,6 +54,16 @@ class ActiveLoopCountTest {
 
         isMigrating = false;
         assertThat(runLoad(1.45, 50)).isEqualTo(2);
+    }
+
+    @Test
+    void activatesAllLoopsAtAPromotionAndKeepsThemAtMostHalfBusy() {
+        assertThat(runLoad(1.45, 200)).isEqualTo(2);
+
+        isPrimary = true;
+        assertThat(runLoad(1.45, 1)).isEqualTo(8);
+        assertThat(runLoad(1.45, 200)).isEqualTo(3);
+        assertThat(runLoad(1.7, 200)).isEqualTo(4);
     }
 
     @Test
