@@ -26,6 +26,7 @@ final class ThreadClassifier {
     private static final java.util.List<String> REALTIME_NAMES = switch (Integer.getInteger("probe.realtime", 0)) {
         case 1 -> java.util.List.of("replication", "log-writer", "GC Thread", "VM Thread");
         case 2 -> java.util.List.of("replication", "log-writer", "GC Thread", "VM Thread", "sql-5");
+        case 3 -> java.util.List.of("GC Thread", "VM Thread");
         default -> java.util.List.of();
     };
 

@@ -29,7 +29,7 @@ public final class Pacer {
     static final double CATCH_UP_BUDGET = 2 * MIN_BUDGET;
 
     /** A little more than one processor writes while it scans rows of 200 bytes. */
-    private static final double WRITTEN_BYTES_PER_PROCESSOR_SECOND = 144 << 20;
+    private static final double WRITTEN_BYTES_PER_PROCESSOR_SECOND = Integer.getInteger("probe.written", 144) << 20;
 
     private static final long ADJUSTMENT_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
     /** The budget is steady when this share of the samples exceeds the limit, which keeps the p99 below it. */
