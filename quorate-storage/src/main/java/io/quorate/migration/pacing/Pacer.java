@@ -82,7 +82,7 @@ public final class Pacer {
     }
 
     public Pacer(IoBudget ioBudget) {
-        this(Math.clamp(Runtime.getRuntime().availableProcessors() * 3L / 4, 1, 8), ioBudget, InstantSource.system());
+        this(Math.clamp(Runtime.getRuntime().availableProcessors() * 3L / 2, 1, 12), ioBudget, InstantSource.system());
     }
 
     public Pacer(int workerCount) {
