@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.lang.foreign.FunctionDescriptor;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -34,8 +35,12 @@ public final class IdleProcess {
 
     private final Path directory;
 
+    /** Starts at the process id, so that the processes of one host prefer different processors. */
+    private long rotationCount;
+
     public IdleProcess(long processId) {
         directory = Path.of("/proc", Long.toString(processId));
+        rotationCount = processId;
     }
 
     public static boolean isSupported() {
@@ -69,6 +74,23 @@ public final class IdleProcess {
         return isApplied;
     }
 
+    /**
+     * Confines each thread named {@code threadName} to one processor, the next one at each call. Linux otherwise leaves
+     * idle-class threads queued on busy processors while others idle for short periods (journal/headline-runs.md). Must be
+     * called periodically, by one thread at a time, so that no thread stays behind a saturated processor.
+     */
+    public void rotateThreads(String threadName) throws IOException {
+        int[] processors = ProcessorAffinity.readAllowedProcessors().stream().toArray();
+        long slot = rotationCount++;
+        for (Path thread : listThreads()) {
+            if (processors.length > 0 && readThreadName(thread).equals(threadName)) {
+                BitSet processor = new BitSet();
+                processor.set(processors[(int) (slot++ % processors.length)]);
+                ProcessorAffinity.setProcessors(Long.parseLong(thread.toFile().getName()), processor);
+            }
+        }
+    }
+
     public void preferForOutOfMemoryKill() throws IOException {
         Files.writeString(directory.resolve("oom_score_adj"), "1000");
     }
@@ -97,6 +119,15 @@ public final class IdleProcess {
     private static String readThreadState(Path thread) {
         try {
             return readStatusFields(thread).getFirst();
+        } catch (IOException _) {
+            return "";
+        }
+    }
+
+    /** Returns an empty string if the thread has ended. */
+    private static String readThreadName(Path thread) {
+        try {
+            return Files.readString(thread.resolve("comm")).strip();
         } catch (IOException _) {
             return "";
         }

@@ -184,6 +184,9 @@ public final class BuildWorker implements AutoCloseable {
             processorNanos += tick.processorNanos();
             handleInput(tick);
         }
+        if (sampled != null) {
+            sampled.rotateTaskThreads();
+        }
     }
 
     private synchronized void handleInput(Input input) {

@@ -113,6 +113,17 @@ final class WorkerProcess {
         }
     }
 
+    /** See {@link IdleProcess#rotateThreads}. The worker cannot do this itself, because a starved task delays its safepoints. */
+    synchronized void rotateTaskThreads() {
+        try {
+            if (started.isDone()) {
+                started.join().control().rotateThreads(WorkerServer.TASK_THREAD_NAME);
+            }
+        } catch (IOException e) {
+            LOG.debug("cannot list the threads of the build worker", e);
+        }
+    }
+
     private Started launchProcess(List<String> command) throws IOException {
         ProcessBuilder builder = new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT);
         builder.environment().put("GLIBC_TUNABLES", MALLOC_SETTINGS);

@@ -28,6 +28,8 @@ import java.util.function.Function;
 
 /** The main loop of a worker process. It has no state that its node needs, and runs each task on a thread of its own. */
 public final class WorkerServer {
+    static final String TASK_THREAD_NAME = "task";
+
     /** A job holds the sort buffers of its tasks. */
     private static final int MAX_CACHED_JOB_COUNT = 2;
 
@@ -40,7 +42,7 @@ public final class WorkerServer {
     private final SequencedMap<ByteBuffer, WorkerJob> jobsByEncoding = new LinkedHashMap<>();
     private final Map<Long, Throttle> throttlesByTaskId = new ConcurrentHashMap<>();
     private final ExecutorService taskThreads = Executors.newCachedThreadPool(Thread.ofPlatform()
-            .name("task")
+            .name(TASK_THREAD_NAME)
             .daemon()
             .uncaughtExceptionHandler((_, error) -> halt(error))
             .factory());
