@@ -141,7 +141,7 @@ public final class BackgroundScheduler {
             classifier.classifyThreads(adjustmentNanos - previousNanos, hasSpareTime);
             if (placement != null) {
                 placement.placeThreads(
-                        adjustmentNanos - previousNanos, ProcessorAffinity.readAllowedProcessors(), hasSpareTime);
+                        adjustmentNanos - previousNanos, ProcessorAffinity.readAllowedProcessors(), hasSpareTime && io.quorate.platform.Tune.get("placement", 1) > 0);
             }
         } catch (IOException e) {
             LOG.debug("cannot adjust the scheduling classes", e);

@@ -103,10 +103,10 @@ final class ThreadClassifier {
 
     private SchedulingClass selectClass(String threadName, boolean canLowerPriority) {
         return switch (threadName) {
-            case WORKER_NAME -> applyFloor(workerFloor, SchedulingClass.BATCH);
+            case WORKER_NAME -> applyFloor(workerFloor, SchedulingClass.values()[(int) io.quorate.platform.Tune.get("buildclass", 4)]);
             case KEY_SCANNER_NAME, "warm-up" -> SchedulingClass.BATCH;
             case COMPACTION_NAME ->
-                applyFloor(compactionFloor, canLowerPriority ? SchedulingClass.IDLE : SchedulingClass.BULK);
+                applyFloor(compactionFloor, canLowerPriority ? SchedulingClass.values()[(int) io.quorate.platform.Tune.get("compactionclass", 5)] : SchedulingClass.BULK);
             case "rocksdb:high" -> canLowerPriority ? SchedulingClass.BATCH : SchedulingClass.BULK;
             case "C2 CompilerThre" -> canLowerPriority ? lowCompilerClass : SchedulingClass.BULK;
             case "apply", "apply-writer", "store-maintenan", "log-reader", "C1 CompilerThre", HANDSHAKE_NAME ->

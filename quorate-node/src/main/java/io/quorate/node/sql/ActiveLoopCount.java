@@ -76,17 +76,17 @@ final class ActiveLoopCount {
         } else if (intervalNanos >= GROWTH_INTERVAL_NANOS && busyLoopCount >= (GROWTH_UTILIZATION - headroom) * count) {
             startInterval(Math.min(count + 1, maxCount), nowNanos);
         } else if (intervalNanos >= SHRINK_INTERVAL_NANOS) {
-            startInterval(Math.min(count, computeRequiredCount(busyLoopCount, headroom)), nowNanos);
+            startInterval(Math.min(maxCount, Math.max((int) io.quorate.platform.Tune.get("minloops", 2), Math.min(count, computeRequiredCount(busyLoopCount, headroom)))), nowNanos);
         }
         wasMigrating = isMigrating;
     }
 
     private static int computeRequiredCount(double demandLoopCount, double headroom) {
-        return Math.max(MIN_COUNT, (int) Math.ceil(demandLoopCount / (TARGET_UTILIZATION - headroom)));
+        return Math.max((int) io.quorate.platform.Tune.get("minloops", 2), (int) Math.ceil(demandLoopCount / (TARGET_UTILIZATION - headroom)));
     }
 
     private void startInterval(int newCount, long nowNanos) {
-        count = newCount;
+        count = Math.min(newCount, (int) io.quorate.platform.Tune.get("maxloops", 99));
         intervalStartNanos = nowNanos;
         intervalBusyNanos = 0;
     }

@@ -171,7 +171,7 @@ public final class Pacer {
     /** A node that is almost idle need not approach the maximum in steps, as long as its few requests are fast. */
     synchronized double getBudget(long nowNanos) {
         return recoveryNanos > 0 || load.isLoaded(nowNanos)
-                ? Math.min(workerCount, Math.max(loadedBudget, isBehind ? CATCH_UP_BUDGET : MIN_BUDGET))
+                ? Math.min(workerCount, Math.max(loadedBudget, Math.max(io.quorate.platform.Tune.get("floor", 0), isBehind ? CATCH_UP_BUDGET : MIN_BUDGET)))
                 : workerCount;
     }
 

@@ -100,7 +100,7 @@ public final class BuildWorker implements AutoCloseable {
 
     /** Returns whether tasks on a table of {@code tableBytes} would now be offered to the worker. */
     public synchronized boolean isAvailableFor(long tableBytes) {
-        return tableBytes >= settings.minTableBytes() && !isClosed && dispatcher.isWorkerAvailable(System.nanoTime());
+        return io.quorate.platform.Tune.get("worker", 1) > 0 && tableBytes >= settings.minTableBytes() && !isClosed && dispatcher.isWorkerAvailable(System.nanoTime());
     }
 
     /** Returns the id of the worker process, if one is running. */
