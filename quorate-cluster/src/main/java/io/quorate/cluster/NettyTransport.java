@@ -46,9 +46,9 @@ public final class NettyTransport {
             String threadName, int threadCount, UnaryOperator<IoHandler> decorator) {
         IoHandlerFactory factory = Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
         return new MultiThreadIoEventLoopGroup(
-                threadCount,
+                Integer.getInteger("quorate.loops." + threadName, threadCount),
                 new DefaultThreadFactory(threadName, true),
-                executor -> decorator.apply(factory.newHandler(executor)));
+                executor -> decorator.apply(new ModeratedIoHandler(factory.newHandler(executor), threadName)));
     }
 
     public static boolean canWatchDescriptors() {

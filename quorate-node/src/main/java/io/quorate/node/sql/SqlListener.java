@@ -78,7 +78,7 @@ public final class SqlListener implements AutoCloseable {
         publisher = new NodeStatePublisher(backend, this::resetRouterConnections);
         routers = new RouterConnections(
                 context, publisher, backend.replica().getNodeId().name(), credentials.adminTokens());
-        eventLoops = new SqlEventLoops(eventLoopCount, () -> backend.engine().hasRunningMigration());
+        eventLoops = new SqlEventLoops(Integer.getInteger("quorate.loops.sql", eventLoopCount), () -> backend.engine().hasRunningMigration());
         lastWritableEpoch = backend.commits().getWritableEpoch();
         backend.accounts().addListener(openLogins::closeRevokedLogins);
         backend.replica().addStateListener(this::handleStateChange);
