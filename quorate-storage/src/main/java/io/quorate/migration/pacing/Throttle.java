@@ -30,6 +30,10 @@ public final class Throttle {
     private static final int NODE_TASKS_PER_PROCESSOR = 2;
 
     private static final int WORKER_TASKS_PER_PROCESSOR = 5;
+
+    /** Time in the idle class delays requests far less than time in the node (journal/headline-runs.md). */
+    private static final int WORKER_TIME_DIVISOR = 4;
+
     private static final int AVERAGED_TASK_COUNT = 8;
 
     private record Controls(boolean paused, long maxRowsPerSecond, boolean urgent) {}
@@ -249,7 +253,7 @@ public final class Throttle {
         long nowNanos = nanoClock.getAsLong();
         return canUseWorker
                 ? pacer.chargeWork(0, nowNanos) == 0
-                        && runningTaskCount <= WORKER_TASKS_PER_PROCESSOR * pacer.getBudget(nowNanos)
+                        && runningTaskCount <= WORKER_TASKS_PER_PROCESSOR * WORKER_TIME_DIVISOR * pacer.getBudget(nowNanos)
                 : runningTaskCount
                         <= Math.min(pacer.getWorkerCount(), NODE_TASKS_PER_PROCESSOR * pacer.getBudget(nowNanos));
     }
@@ -275,7 +279,7 @@ public final class Throttle {
 
     private void chargeWorkerTime(long nanos) {
         if (nanos != 0) {
-            pacer.chargeWork(nanos, nanoClock.getAsLong());
+            pacer.chargeWork(nanos / WORKER_TIME_DIVISOR, nanoClock.getAsLong());
         }
     }
 

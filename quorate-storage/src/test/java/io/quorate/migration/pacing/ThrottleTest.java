@@ -57,7 +57,7 @@ class ThrottleTest {
 
     @ParameterizedTest
     @CsvSource({"40, 40", "5, 75", "0, 0"})
-    void startsWorkerTasksAtTheRateOfTheBudget(long firstMillis, long secondMillis) {
+    void startsWorkerTasksAtFourTimesTheRateOfTheBudget(long firstMillis, long secondMillis) {
         throttle.setWorkerUsable(true);
         long workerNanos = 0;
         int taskCount = 0;
@@ -74,8 +74,8 @@ class ThrottleTest {
             }
         }
 
-        assertThat(workerNanos / MILLISECOND).isCloseTo(firstMillis == 0 ? 0 : 4800, within(150L));
-        assertThat(taskCount).isGreaterThan(firstMillis == 0 ? 7999 : 115);
+        assertThat(workerNanos / MILLISECOND).isCloseTo(firstMillis == 0 ? 0 : 19_200, within(150L));
+        assertThat(taskCount).isGreaterThan(firstMillis == 0 ? 7999 : 470);
     }
 
     @ParameterizedTest
