@@ -60,8 +60,7 @@ final class CommitReplies {
     }
 
     void addCommit(long index, long appendNanos, byte[] payload, CommitService.Callback callback) {
-        unqueued.add(
-                new PendingCommit(index, appendNanos, payload, callback, latencyRecorder));
+        unqueued.add(new PendingCommit(index, appendNanos, payload, callback, latencyRecorder));
     }
 
     /**

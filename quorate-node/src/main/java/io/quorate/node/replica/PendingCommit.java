@@ -17,6 +17,7 @@ final class PendingCommit {
 
     /** Null unless the entry holds row changes. */
     private final @Nullable List<TableHeader> writtenTables;
+
     private final boolean isViewMarker;
     private final LongConsumer latencyRecorder;
     private final CompletableFuture<@Nullable SqlException> outcome = new CompletableFuture<>();

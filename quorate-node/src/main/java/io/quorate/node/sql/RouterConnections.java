@@ -30,7 +30,12 @@ final class RouterConnections implements LoginHandler {
     private final RouterLoopBalancer balancer;
     private final Set<Channel> channels = ConcurrentHashMap.newKeySet();
 
-    RouterConnections(ListenerContext context, NodeStatePublisher publisher, String nodeId, AdminTokens adminTokens, List<EventLoop> loops) {
+    RouterConnections(
+            ListenerContext context,
+            NodeStatePublisher publisher,
+            String nodeId,
+            AdminTokens adminTokens,
+            List<EventLoop> loops) {
         this.loops = loops;
         balancer = new RouterLoopBalancer(loops.size());
         this.context = context;

@@ -56,7 +56,8 @@ final class RouterLoopBalancer {
     synchronized Assignment assignLoop(String host) {
         int loopIndex = IntStream.range(0, totalCounts.length)
                 .boxed()
-                .min(Comparator.<Integer>comparingInt(index -> countsByHost.get(index).getOrDefault(host, 0))
+                .min(Comparator.<Integer>comparingInt(
+                                index -> countsByHost.get(index).getOrDefault(host, 0))
                         .thenComparingInt(index -> totalCounts[index])
                         .thenComparing(Comparator.reverseOrder()))
                 .orElseThrow();

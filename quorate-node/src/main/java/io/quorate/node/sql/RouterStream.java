@@ -19,7 +19,11 @@ final class RouterStream implements CommandHandler {
     private @Nullable RelaySession session;
 
     /** {@code watchListener} runs if the stream turns out to watch the state. */
-    RouterStream(ListenerContext context, ClientConnection connection, NodeStatePublisher publisher, Runnable watchListener) {
+    RouterStream(
+            ListenerContext context,
+            ClientConnection connection,
+            NodeStatePublisher publisher,
+            Runnable watchListener) {
         this.watchListener = watchListener;
         this.context = context;
         this.connection = connection;
@@ -35,7 +39,8 @@ final class RouterStream implements CommandHandler {
             case RelayMessage.Detach _
             when session != null -> requireNonNull(session).terminate();
             case RelayMessage.Attach attach when session == null -> attachSession(attach);
-            case RelayMessage.Watch _ when session == null -> {
+            case RelayMessage.Watch _
+            when session == null -> {
                 watchListener.run();
                 publisher.addWatcher(connection);
             }

@@ -4,7 +4,6 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.quorate.cluster.NettyTransport;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
@@ -44,8 +43,11 @@ final class SqlEventLoops {
         return group;
     }
 
-    List<EventLoop> getLoops() {
-        return Collections.unmodifiableList(loops);
+    /** More loops than this make the batches of routers smaller, and each statement costlier (journal/write-tail.md). */
+    List<EventLoop> listRouterLoops() {
+        return loops.stream()
+                .limit(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2))
+                .toList();
     }
 
     /** Returns, for a new session, the source of the loop on which it should currently run. */

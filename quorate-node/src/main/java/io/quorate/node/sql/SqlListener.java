@@ -78,7 +78,11 @@ public final class SqlListener implements AutoCloseable {
         publisher = new NodeStatePublisher(backend, this::resetRouterConnections);
         eventLoops = new SqlEventLoops(eventLoopCount, () -> backend.engine().hasRunningMigration());
         routers = new RouterConnections(
-                context, publisher, backend.replica().getNodeId().name(), credentials.adminTokens(), eventLoops.getLoops());
+                context,
+                publisher,
+                backend.replica().getNodeId().name(),
+                credentials.adminTokens(),
+                eventLoops.listRouterLoops());
         lastWritableEpoch = backend.commits().getWritableEpoch();
         backend.accounts().addListener(openLogins::closeRevokedLogins);
         backend.replica().addStateListener(this::handleStateChange);

@@ -34,6 +34,8 @@ class RouterLoopBalancerTest {
     }
 
     private List<Integer> assignLoops(String... hosts) {
-        return Stream.of(hosts).map(host -> balancer.assignLoop(host).getLoopIndex()).toList();
+        return Stream.of(hosts)
+                .map(host -> balancer.assignLoop(host).getLoopIndex())
+                .toList();
     }
 }
