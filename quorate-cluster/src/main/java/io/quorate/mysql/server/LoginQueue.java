@@ -5,9 +5,11 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.SplittableRandom;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
 
 /**
  * Limits the logins that one event loop has in progress. Thousands that advance together all end last, so after a failover
@@ -33,6 +35,8 @@ final class LoginQueue {
     private final ScheduledExecutorService eventLoop;
     private final SequencedSet<Entry> waitingEntries = new LinkedHashSet<>();
     private final Map<Entry, Future<?>> timeoutsByRunningEntry = new HashMap<>();
+    private final RandomGenerator random = new SplittableRandom(0);
+    private boolean wasOldestTaken;
 
     LoginQueue(ScheduledExecutorService eventLoop) {
         this.eventLoop = eventLoop;
@@ -61,10 +65,22 @@ final class LoginQueue {
 
     private void startLogins() {
         while (timeoutsByRunningEntry.size() < MAX_RUNNING_COUNT && !waitingEntries.isEmpty()) {
-            Entry entry = waitingEntries.removeFirst();
+            Entry entry = takeNextEntry();
             occupySlot(entry, SLOT_TIMEOUT);
             entry.sendGreeting();
         }
+    }
+
+    /**
+     * Alternates between the oldest entry, which bounds every wait, and a random one. In the order of arrival, a client
+     * would get no connection until the whole pool of an earlier one had logged in.
+     */
+    private Entry takeNextEntry() {
+        int index = wasOldestTaken ? random.nextInt(waitingEntries.size()) : 0;
+        wasOldestTaken = !wasOldestTaken;
+        Entry entry = waitingEntries.stream().skip(index).findFirst().orElseThrow();
+        waitingEntries.remove(entry);
+        return entry;
     }
 
     private void occupySlot(Entry entry, Duration timeout) {

@@ -70,7 +70,18 @@ class LoginQueueTest {
         assertThat(countGreetings(waiting)).isEqualTo(MAX_RUNNING_COUNT);
         assertThat(runningClients.getFirst().sendLogin("user", "password", "").getType())
                 .isEqualTo(Responses.OK);
-        assertThat(waiting.getLast().pollPacket()).isNull();
+        assertThat(countGreetings(waiting)).isZero();
+    }
+
+    @Test
+    void laterPoolGetsSlotsWhileAnEarlierOneStillWaits() {
+        List<EmbeddedClient> earlierPool = connectClients(100);
+        List<EmbeddedClient> laterPool = connectClients(100);
+
+        advanceClock(LoginQueue.SLOT_TIMEOUT);
+
+        assertThat(countGreetings(earlierPool.subList(0, MAX_RUNNING_COUNT / 2))).isEqualTo(MAX_RUNNING_COUNT / 2);
+        assertThat(countGreetings(laterPool)).isPositive();
     }
 
     @Test
