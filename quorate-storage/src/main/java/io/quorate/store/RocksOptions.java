@@ -134,7 +134,7 @@ final class RocksOptions implements AutoCloseable {
         return new ColumnFamilyOptions()
                 .setWriteBufferSize(memtableBytes)
                 .setArenaBlockSize(memtableBytes / 256)
-                .setMaxWriteBufferNumber(8)
+                .setMaxWriteBufferNumber(8).setDisableAutoCompactions(Boolean.getBoolean("no.compactions"))
                 // Migrations wait for flushes, whose files are soon rewritten. The last type covers all other levels.
                 .setCompressionPerLevel(List.of(CompressionType.NO_COMPRESSION, CompressionType.LZ4_COMPRESSION))
                 .setMaxBytesForLevelBase(options.baseLevelBytes())

@@ -81,6 +81,7 @@ final class ReadBenchmark implements AutoCloseable {
         List<String> labels = Arrays.asList(arguments).subList(2, arguments.length);
         List<ReadScenario> scenarios = labels.stream().map(ReadScenario::parse).toList();
         ReadDataset dataset = ReadDataset.openOrCreate(Path.of(arguments[0]), Integer.parseInt(arguments[1]));
+        System.setProperty("no.compactions", "true");
         try (ReadBenchmark benchmark = new ReadBenchmark(dataset)) {
             benchmark.table.indexes().forEach(index -> System.out.println(benchmark.describeLevels(index)));
             for (String path : scenarios.stream()

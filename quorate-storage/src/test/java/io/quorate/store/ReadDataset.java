@@ -30,10 +30,10 @@ final class ReadDataset {
     static final int RANGE_LIMIT = 10;
 
     /** The store's part of a node of 2 GiB, divided by 32 million rows. Fewer rows get the same levels and hit rates. */
-    private static final int STORE_BYTES_PER_ROW = 18;
+    private static final int STORE_BYTES_PER_ROW = 11;
 
     private static final long MIN_STORE_BYTES = 8L << 20;
-    private static final int INSERTS_PER_MIXED_WRITE = 3;
+    private static final int INSERTS_PER_MIXED_WRITE = 8;
     private static final int BATCH_SIZE = 500;
     private static final int LEVEL_0_FILE_COUNT = 2;
     private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
@@ -62,12 +62,32 @@ final class ReadDataset {
         if (!Files.exists(getExpectedFile(directory))) {
             int mixedWriteCount = insertCount / INSERTS_PER_MIXED_WRITE;
             try (Store store = openStore(directory, insertCount)) {
-                ApplyBenchmark writes = new ApplyBenchmark(store, insertCount + mixedWriteCount / 2);
+                ApplyBenchmark writes = new ApplyBenchmark(store, insertCount + mixedWriteCount);
                 applyWrites(store, writes, insertCount, writes::createInsert);
                 applyWrites(store, writes, mixedWriteCount, writes::createMixedWrite);
                 // Level 0 of a node under load is rarely empty.
                 for (int i = 0; i < 2 * LEVEL_0_FILE_COUNT && countLevel0Files(store) < LEVEL_0_FILE_COUNT; i++) {
                     applyWrites(store, writes, insertCount / 400, writes::createMixedWrite);
+                }
+                int flushCount = Integer.getInteger("flush.count", 0);
+                List<Keyspace> keyspaces = store.getGeneration().database().getKeyspaces().listColumnFamilies();
+                for (Keyspace keyspace : keyspaces) {
+                    keyspace.setOptions(org.rocksdb.MutableColumnFamilyOptions.builder().setDisableAutoCompactions(true).build());
+                }
+                int[] runCounts = new int[keyspaces.size()];
+                for (int flush = 0; flush < flushCount; flush++) {
+                    for (int i = 0; i < insertCount / 320 / BATCH_SIZE; i++) {
+                        writes.applyBatch(java.util.stream.Stream.generate(writes::createMixedWrite).limit(BATCH_SIZE).toList());
+                    }
+                    store.flush();
+                    for (int i = 0; i < runCounts.length; i++) {
+                        Keyspace keyspace = keyspaces.get(i);
+                        if (keyspace.countLevel0Files() - runCounts[i] >= 8) {
+                            keyspace.getRocksDb().compactFiles(new org.rocksdb.CompactionOptions(), keyspace.getHandle(),
+                                keyspace.getRocksDb().getColumnFamilyMetaData(keyspace.getHandle()).levels().getFirst().files().stream().limit(8).map(file -> file.fileName()).toList(), 0, 0, null);
+                            runCounts[i]++;
+                        }
+                    }
                 }
                 writeExpectedResults(getExpectedFile(directory), writes, getTable(store));
             }
