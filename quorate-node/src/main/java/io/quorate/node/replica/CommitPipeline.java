@@ -267,6 +267,7 @@ final class CommitPipeline implements CommitService {
             }
         }
         if (lastAppendedIndex != previousIndex) {
+            io.quorate.base.Probe.record(3, lastAppendedIndex, nowNanos);
             admission.recordAppend(lastAppendedIndex);
             nextBatchNanos = nowNanos + requestCount * PACING_NANOS_PER_REQUEST;
             holdTimer = executor.scheduleInput(this::drainRequests, MAX_HOLD_NANOS);

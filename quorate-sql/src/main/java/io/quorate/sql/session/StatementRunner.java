@@ -104,6 +104,9 @@ final class StatementRunner {
     }
 
     void start() {
+        if (control.getTrace().isEnabled()) {
+            control.getTrace().connectionId = session.options.connectionId();
+        }
         CompletableFuture<?> condition = load.findStartCondition();
         if (condition == null) {
             runAttempts();
