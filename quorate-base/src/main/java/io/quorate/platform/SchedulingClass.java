@@ -13,6 +13,7 @@ import java.util.Map;
 enum SchedulingClass {
     /** From Linux 6.12 on, a waking thread preempts those with a longer time slice. */
     NORMAL(0, 0, 500_000),
+    REALTIME(2, 0, 0),
 
     /** A full share of the processor, in long bursts that other threads may interrupt. */
     BULK(0, 0, 10_000_000),
@@ -94,6 +95,10 @@ enum SchedulingClass {
             attributes.set(JAVA_INT, POLICY_OFFSET, policyNumber);
             attributes.set(JAVA_INT, NICE_OFFSET, nice);
             attributes.set(JAVA_LONG, TIME_SLICE_OFFSET, timeSliceNanos);
+            if (this == REALTIME) {
+                attributes.set(JAVA_LONG, 8, 1);
+                attributes.set(JAVA_INT, 20, 1);
+            }
             return SYSCALL.call(syscallNumber, threadId, attributes, NO_FLAGS) == 0;
         }
     }

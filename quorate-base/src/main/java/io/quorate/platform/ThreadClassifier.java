@@ -23,6 +23,12 @@ final class ThreadClassifier {
 
     private static final Duration WORKER_DEFICIT = Duration.ofMillis(250);
 
+    private static final java.util.List<String> REALTIME_NAMES = switch (Integer.getInteger("probe.realtime", 0)) {
+        case 1 -> java.util.List.of("replication", "log-writer", "GC Thread", "VM Thread");
+        case 2 -> java.util.List.of("replication", "log-writer", "GC Thread", "VM Thread", "sql-5");
+        default -> java.util.List.of();
+    };
+
     private static final class ThreadState {
         private String name = "";
         private int classificationCount;
@@ -102,6 +108,9 @@ final class ThreadClassifier {
     }
 
     private SchedulingClass selectClass(String threadName, boolean canLowerPriority) {
+        if (!REALTIME_NAMES.isEmpty() && REALTIME_NAMES.stream().anyMatch(threadName::startsWith)) {
+            return SchedulingClass.REALTIME;
+        }
         return switch (threadName) {
             case WORKER_NAME -> applyFloor(workerFloor, SchedulingClass.BATCH);
             case KEY_SCANNER_NAME, "warm-up" -> SchedulingClass.BATCH;

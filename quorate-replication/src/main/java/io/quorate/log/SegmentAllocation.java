@@ -36,6 +36,9 @@ enum SegmentAllocation {
     }
 
     boolean appliesTo(boolean areSyncsLarge) {
+        if (Boolean.getBoolean("probe.zeros")) {
+            return areSyncsLarge;
+        }
         return this == ALWAYS || (this == FOR_LARGE_SYNCS && areSyncsLarge);
     }
 }

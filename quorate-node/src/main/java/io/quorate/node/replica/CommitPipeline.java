@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * commit, or after {@link #MAX_HOLD_NANOS}, which keeps several batches in flight on a slow network or disk.
  */
 final class CommitPipeline implements CommitService {
-    private static final long MAX_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final long MAX_HOLD_NANOS = TimeUnit.MICROSECONDS.toNanos(Integer.getInteger("probe.hold", 1000));
 
     /**
      * A batch costs every node an fsync and several wake-ups. Holding the next one for this long per request makes
