@@ -51,6 +51,11 @@ final class ChannelExecutor implements Executor {
      * loop runs for it. Must be called on that loop.
      */
     void moveChannel(EventLoop target, BooleanSupplier prepareMove) {
+        moveChannel(target, prepareMove, () -> {});
+    }
+
+    /** Also runs {@code continuation} on {@code target}, if the channel has moved and is still open. */
+    void moveChannel(EventLoop target, BooleanSupplier prepareMove, Runnable continuation) {
         if (moving) {
             return;
         }
@@ -59,7 +64,11 @@ final class ChannelExecutor implements Executor {
         owner = source;
         channel.deregister().addListener(_ -> {
             if (channel.isOpen() && prepareMove.getAsBoolean()) {
-                var _ = target.register(channel);
+                target.register(channel).addListener(registration -> {
+                    if (registration.isSuccess() && channel.isOpen()) {
+                        continuation.run();
+                    }
+                });
                 owner = target;
             } else if (channel.isOpen()) {
                 // The new registration does not wait for the socket to accept the rest of a partial write.

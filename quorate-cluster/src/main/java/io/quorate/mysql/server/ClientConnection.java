@@ -106,6 +106,12 @@ public final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf>
         }
     }
 
+    /** Moves the connection, whose peer awaits the running command's response, and continues that command on {@code target}. */
+    void continueCommandOn(EventLoop target, Runnable continuation) {
+        executor.moveChannel(
+                target, () -> true, () -> continueCommand(CompletableFuture.completedFuture(true), _ -> continuation.run()));
+    }
+
     private boolean isIdle() {
         return !commandRunning
                 && !closeAfterCommand

@@ -3,6 +3,7 @@ package io.quorate.mysql.server;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslHandler;
 import io.quorate.base.ErrorCode;
 import io.quorate.base.SqlException;
@@ -67,6 +68,16 @@ public final class Handshake implements CommandHandler {
     public void startSession(CommandHandler newSession) {
         session = newSession;
         newSession.start();
+    }
+
+    /** Moves the connection to {@code target}, where {@code continuation} completes the login unless the connection has closed. */
+    public void continueLoginOn(EventLoop target, Runnable continuation) {
+        if (target.inEventLoop()) {
+            continuation.run();
+        } else {
+            leaveLoginQueue();
+            connection.continueCommandOn(target, continuation);
+        }
     }
 
     /** Completes the login; see {@link PasswordProof#signCertificate}. */

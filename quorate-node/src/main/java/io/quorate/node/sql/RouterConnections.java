@@ -1,6 +1,7 @@
 package io.quorate.node.sql;
 
 import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
 import io.quorate.cluster.NettyTransport;
 import io.quorate.cluster.security.AdminTokens;
 import io.quorate.mysql.auth.Login;
@@ -25,9 +26,13 @@ final class RouterConnections implements LoginHandler {
     private final NodeStatePublisher publisher;
     private final String nodeId;
     private final AdminTokens adminTokens;
+    private final List<EventLoop> loops;
+    private final RouterLoopBalancer balancer;
     private final Set<Channel> channels = ConcurrentHashMap.newKeySet();
 
-    RouterConnections(ListenerContext context, NodeStatePublisher publisher, String nodeId, AdminTokens adminTokens) {
+    RouterConnections(ListenerContext context, NodeStatePublisher publisher, String nodeId, AdminTokens adminTokens, List<EventLoop> loops) {
+        this.loops = loops;
+        balancer = new RouterLoopBalancer(loops.size());
         this.context = context;
         this.publisher = publisher;
         this.nodeId = nodeId;
@@ -41,6 +46,14 @@ final class RouterConnections implements LoginHandler {
             throw context.denyLogin(login);
         }
         Channel channel = handshake.getConnection().getChannel();
+        RouterLoopBalancer.Assignment assignment = balancer.assignLoop(login.host());
+        channel.closeFuture().addListener(_ -> assignment.release());
+        handshake.continueLoginOn(
+                loops.get(assignment.getLoopIndex()), () -> acceptLogin(handshake, login, assignment));
+    }
+
+    private void acceptLogin(Handshake handshake, Login login, RouterLoopBalancer.Assignment assignment) {
+        Channel channel = handshake.getConnection().getChannel();
         NettyTransport.setSilenceTimeout(channel, SILENCE_TIMEOUT);
         channels.add(channel);
         channel.closeFuture().addListener(_ -> channels.remove(channel));
@@ -50,7 +63,8 @@ final class RouterConnections implements LoginHandler {
                         stream,
                         "router=" + login.host(),
                         context.limits(),
-                        connection -> new RouterStream(context, connection, publisher)));
+                        // A router watches through a connection of its own, which runs no statements.
+                        connection -> new RouterStream(context, connection, publisher, assignment::release)));
         // The multiplexer consumes all further input. The connection still handles errors and counts toward the limit.
         channel.pipeline()
                 .addBefore(channel.pipeline().context(handshake.getConnection()).name(), null, multiplexer);

@@ -15,9 +15,12 @@ final class RouterStream implements CommandHandler {
     private final ListenerContext context;
     private final ClientConnection connection;
     private final NodeStatePublisher publisher;
+    private final Runnable watchListener;
     private @Nullable RelaySession session;
 
-    RouterStream(ListenerContext context, ClientConnection connection, NodeStatePublisher publisher) {
+    /** {@code watchListener} runs if the stream turns out to watch the state. */
+    RouterStream(ListenerContext context, ClientConnection connection, NodeStatePublisher publisher, Runnable watchListener) {
+        this.watchListener = watchListener;
         this.context = context;
         this.connection = connection;
         this.publisher = publisher;
@@ -32,7 +35,10 @@ final class RouterStream implements CommandHandler {
             case RelayMessage.Detach _
             when session != null -> requireNonNull(session).terminate();
             case RelayMessage.Attach attach when session == null -> attachSession(attach);
-            case RelayMessage.Watch _ when session == null -> publisher.addWatcher(connection);
+            case RelayMessage.Watch _ when session == null -> {
+                watchListener.run();
+                publisher.addWatcher(connection);
+            }
             default -> throw PayloadReader.createMalformedError("unexpected router message type=" + packet.getType());
         }
     }

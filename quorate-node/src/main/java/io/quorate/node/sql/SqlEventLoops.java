@@ -4,6 +4,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.quorate.cluster.NettyTransport;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
@@ -41,6 +42,10 @@ final class SqlEventLoops {
 
     EventLoopGroup getGroup() {
         return group;
+    }
+
+    List<EventLoop> getLoops() {
+        return Collections.unmodifiableList(loops);
     }
 
     /** Returns, for a new session, the source of the loop on which it should currently run. */

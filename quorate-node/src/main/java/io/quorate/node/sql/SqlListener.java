@@ -76,9 +76,9 @@ public final class SqlListener implements AutoCloseable {
                 ConcurrentHashMap.newKeySet());
         // A read that waits for the disk cannot be interrupted, but its router repeats it after a reset.
         publisher = new NodeStatePublisher(backend, this::resetRouterConnections);
-        routers = new RouterConnections(
-                context, publisher, backend.replica().getNodeId().name(), credentials.adminTokens());
         eventLoops = new SqlEventLoops(eventLoopCount, () -> backend.engine().hasRunningMigration());
+        routers = new RouterConnections(
+                context, publisher, backend.replica().getNodeId().name(), credentials.adminTokens(), eventLoops.getLoops());
         lastWritableEpoch = backend.commits().getWritableEpoch();
         backend.accounts().addListener(openLogins::closeRevokedLogins);
         backend.replica().addStateListener(this::handleStateChange);

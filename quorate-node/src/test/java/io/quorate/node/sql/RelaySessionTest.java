@@ -123,7 +123,7 @@ class RelaySessionTest {
                                         stream,
                                         "test",
                                         limits,
-                                        connection -> new RouterStream(context, connection, null))));
+                                        connection -> new RouterStream(context, connection, null, () -> {}))));
             }
         };
         ports = PortReservation.reservePorts(1);
