@@ -4,7 +4,6 @@ import io.quorate.base.ErrorCode;
 import io.quorate.base.SqlException;
 import io.quorate.commit.CommitService;
 import io.quorate.store.ApplyResult;
-import io.quorate.store.payload.WriteEntryBuilder.TableHeader;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -62,7 +61,7 @@ final class CommitReplies {
 
     void addCommit(long index, long appendNanos, byte[] payload, CommitService.Callback callback) {
         unqueued.add(
-                new PendingCommit(index, appendNanos, TableHeader.findHeaders(payload), callback, latencyRecorder));
+                new PendingCommit(index, appendNanos, payload, callback, latencyRecorder));
     }
 
     /**
@@ -126,8 +125,14 @@ final class CommitReplies {
         failCommits(unqueued, cause);
     }
 
-    /** Every earlier entry must be applied or acknowledged, so that none can change the catalog first. */
+    /**
+     * Returns whether later writes may be acknowledged too. That must hold for every earlier entry that is not applied, so
+     * that none can change the catalog first. A view marker delays no write, although its own reply follows its apply.
+     */
     private boolean tryAcknowledge(PendingCommit commit) {
+        if (commit.isViewMarker()) {
+            return true;
+        }
         if (!commit.isCertainToApply(apply.getCatalog())) {
             return false;
         }

@@ -3,6 +3,7 @@ package io.quorate.node.replica;
 import io.quorate.base.SqlException;
 import io.quorate.commit.CommitService;
 import io.quorate.store.catalog.Catalog;
+import io.quorate.store.payload.CheckEntry;
 import io.quorate.store.payload.WriteEntryBuilder.TableHeader;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -13,22 +14,25 @@ import org.jspecify.annotations.Nullable;
 final class PendingCommit {
     private final long index;
     private final long appendNanos;
+
+    /** Null unless the entry holds row changes. */
     private final @Nullable List<TableHeader> writtenTables;
+    private final boolean isViewMarker;
     private final LongConsumer latencyRecorder;
     private final CompletableFuture<@Nullable SqlException> outcome = new CompletableFuture<>();
     private CommitService.@Nullable Callback callback;
     private volatile boolean answered;
 
-    /** {@code writtenTables} is null unless the entry holds row changes. */
     PendingCommit(
             long index,
             long appendNanos,
-            @Nullable List<TableHeader> writtenTables,
+            byte[] payload,
             CommitService.Callback callback,
             LongConsumer latencyRecorder) {
         this.index = index;
         this.appendNanos = appendNanos;
-        this.writtenTables = writtenTables;
+        writtenTables = TableHeader.findHeaders(payload);
+        isViewMarker = writtenTables == null && CheckEntry.isViewMarker(payload);
         this.callback = callback;
         this.latencyRecorder = latencyRecorder;
     }
@@ -39,6 +43,11 @@ final class PendingCommit {
 
     CompletableFuture<@Nullable SqlException> getOutcome() {
         return outcome;
+    }
+
+    /** See {@link CheckEntry#isViewMarker}. */
+    boolean isViewMarker() {
+        return isViewMarker;
     }
 
     boolean isAnswered() {

@@ -9,6 +9,7 @@ import io.quorate.node.eligibility.ConditionTracker;
 import io.quorate.replication.NodeId;
 import io.quorate.store.GroupVersion;
 import io.quorate.store.StoreFixture;
+import io.quorate.store.payload.CheckEntry;
 import io.quorate.store.payload.WriteEntryBuilder;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -55,6 +56,19 @@ class CommitRepliesTest {
 
         assertThat(events).containsExactly("2 acknowledged");
         assertThat(replies.getVisibleIndex()).isEqualTo(2);
+    }
+
+    @Test
+    void acknowledgesWritesBehindAViewMarkerButNotBehindASavedCheckState() {
+        byte[] marker = new CheckEntry(7, new byte[0]).encode();
+        byte[] savedState = new CheckEntry(CheckEntry.NO_VIEW, new byte[1]).encode();
+        addCommits(marker, write, savedState, write);
+
+        Queue<PendingCommit> queued = replies.takeCommits(5, Duration.ZERO);
+        assertThat(events).containsExactly("3 acknowledged");
+
+        queued.remove().complete(null);
+        assertThat(events).containsExactly("3 acknowledged", "2 applied");
     }
 
     @Test

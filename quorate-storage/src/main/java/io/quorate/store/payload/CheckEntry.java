@@ -18,6 +18,12 @@ public record CheckEntry(long viewId, byte[] state) {
         return new CheckEntry(body.readLong(), body.readSizedBytes());
     }
 
+    /** Returns whether {@code payload} is a check entry that saves no state, and so affects no later entry. */
+    public static boolean isViewMarker(byte[] payload) {
+        ByteReader reader = new ByteReader(payload);
+        return PayloadKind.readHeader(reader) == PayloadKind.CHECK && decode(reader).state().length == 0;
+    }
+
     public byte[] encode() {
         ByteWriter writer = PayloadKind.CHECK.startPayload();
         writer.writeLong(viewId);
