@@ -21,7 +21,7 @@ import org.snakeyaml.engine.v2.exceptions.MarkedYamlEngineException;
 import org.snakeyaml.engine.v2.exceptions.YamlEngineException;
 import org.snakeyaml.engine.v2.nodes.Node;
 
-/** Reads and writes the cluster file. docs/deployment.md describes its keys. */
+/** Reads and writes the cluster file. docs/reference/configuration.md describes its keys. */
 public final class ClusterFile {
     static final String FORMAT_VERSION = "1";
 
@@ -74,6 +74,9 @@ public final class ClusterFile {
         }
         if (config.binlogRetentionHours() != ClusterConfig.DEFAULT_BINLOG_RETENTION_HOURS) {
             root.put("binlog_retention_hours", config.binlogRetentionHours());
+        }
+        if (config.slowQueryMillis() != ClusterConfig.DEFAULT_SLOW_QUERY_MILLIS) {
+            root.put("slow_query_milliseconds", config.slowQueryMillis());
         }
         if (config.logRetention() != null) {
             root.put("log_retention", config.logRetention().toString());

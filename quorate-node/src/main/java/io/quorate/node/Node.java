@@ -37,11 +37,13 @@ import io.quorate.node.disk.DiskMeter;
 import io.quorate.node.disk.DiskScheduling;
 import io.quorate.node.disk.TableDiskProbe;
 import io.quorate.node.disk.WriteSizeEstimator;
+import io.quorate.node.eligibility.ConditionFlag;
 import io.quorate.node.eligibility.ConditionTracker;
 import io.quorate.node.event.EventReplicator;
 import io.quorate.node.health.HealthMonitor;
 import io.quorate.node.identity.IdentityMonitor;
 import io.quorate.node.memory.MemoryGovernor;
+import io.quorate.node.metrics.StatementMetrics;
 import io.quorate.node.metrics.TrafficMonitor;
 import io.quorate.node.migration.BuildWorkers;
 import io.quorate.node.migration.MigrationService;
@@ -72,6 +74,8 @@ import io.quorate.replication.OperationResult;
 import io.quorate.replication.Role;
 import io.quorate.replication.RoleState;
 import io.quorate.sql.api.DdlService;
+import io.quorate.sql.overload.AdmissionControl;
+import io.quorate.sql.session.SlowQueryLog;
 import io.quorate.sql.session.SqlEngine;
 import io.quorate.store.KeyspaceMover;
 import io.quorate.store.PreparedSnapshot;
@@ -306,9 +310,13 @@ public final class Node implements AutoCloseable {
         resources.register(disk).start();
         resources.register(health).start(network.getEventLoop(), options.memoryProfile(), engine);
         resources
-                .register(new DiskScheduling(ioScheduler, store, migrations::hasUnfinishedMigration))
+                .register(new DiskScheduling(
+                        ioScheduler,
+                        store,
+                        migrations::hasUnfinishedMigration,
+                        () -> !conditions.getCondition().hasFlag(ConditionFlag.NOT_CAUGHT_UP)))
                 .start(options.memoryProfile(), registry);
-        resources.register(checks).startTasks(migrations::isBuildRunning);
+        resources.register(checks).startTasks(migrations::isBuildRunning, migrations::hasUnfinishedMigration);
         resources.register(PeriodicTask.start(
                 "move keyspaces", KEYSPACE_MOVE_INTERVAL, new KeyspaceMover(store, applyLoop)::runRound));
         migrations.start();
@@ -382,8 +390,17 @@ public final class Node implements AutoCloseable {
 
     private SqlEngine createSqlEngine(DdlService ddlService) {
         CommitService commits = driver.getCommitService();
-        SqlEngine engine =
-                resources.register(new SqlEngine(store, new DirectStoreReader(store), commits, ddlService, binaryLog));
+        SlowQueryLog slowQueries =
+                SlowQueryLog.create(Duration.ofMillis(options.cluster().slowQueryMillis()));
+        SqlEngine engine = resources.register(new SqlEngine(
+                store,
+                new DirectStoreReader(store),
+                commits,
+                ddlService,
+                binaryLog,
+                new AdmissionControl(commits),
+                slowQueries));
+        StatementMetrics.registerMetrics(registry, engine, slowQueries);
         driver.getReplica().addStateListener(() -> {
             if (commits.getWritableEpoch() == CommitService.NO_EPOCH) {
                 engine.handleStepDown();

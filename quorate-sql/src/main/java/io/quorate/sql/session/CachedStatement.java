@@ -5,6 +5,7 @@ import io.quorate.base.SqlException;
 import io.quorate.language.expression.Binding;
 import io.quorate.language.expression.EvaluationContext;
 import io.quorate.language.parse.ParsedStatement;
+import io.quorate.language.parse.StatementDigest;
 import io.quorate.language.parse.StatementParser;
 import io.quorate.language.parse.StatementText;
 import io.quorate.language.runtime.SqlMode;
@@ -19,6 +20,8 @@ import io.quorate.sql.plan.QueryPlanner;
 import io.quorate.sql.plan.StatementPlan;
 import io.quorate.sql.write.DeletePlan;
 import io.quorate.sql.write.InsertPlan;
+import io.quorate.sql.write.JoinDeletePlan;
+import io.quorate.sql.write.JoinUpdatePlan;
 import io.quorate.sql.write.UpdatePlan;
 import io.quorate.sql.write.WritePlan;
 import io.quorate.store.catalog.Catalog;
@@ -82,12 +85,18 @@ final class CachedStatement {
     private final StatementText text;
     private final ParsedStatement parsed;
     private final List<TableReference> tableReferences;
+    private final StatementDigest digest;
     private volatile List<Variant> variants = List.of();
 
     CachedStatement(StatementText text) {
         this.text = text;
         this.parsed = StatementParser.parseStatement(text);
         tableReferences = StatementWalker.listTables(parsed.statement());
+        digest = StatementDigest.of(text);
+    }
+
+    StatementDigest getDigest() {
+        return digest;
     }
 
     List<TableReference> getTableReferences() {
@@ -149,6 +158,8 @@ final class CachedStatement {
                 case Statement.Insert insert -> InsertPlan.of(insert, planning);
                 case Statement.Update update -> new UpdatePlan(update, planning);
                 case Statement.Delete delete -> new DeletePlan(delete, planning);
+                case Statement.JoinUpdate update -> new JoinUpdatePlan(update, planning);
+                case Statement.JoinDelete delete -> new JoinDeletePlan(delete, planning);
             };
         } catch (SqlException e) {
             // Planning is not strict, and a strict write fails on the warning that precedes this error.
