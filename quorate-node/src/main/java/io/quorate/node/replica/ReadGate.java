@@ -38,12 +38,15 @@ final class ReadGate {
     private long readDeadlineNanos;
     private long snapshotIndex;
     private boolean isCurrent;
-    private CommitSample latestSample;
+
+    /** When this node last received an append, or was the primary. */
+    private long lastPrimaryContactNanos;
+
     private @Nullable CommitSample awaitedSample;
     private long returnEndNanos;
 
     ReadGate(long nowNanos) {
-        latestSample = new CommitSample(0, nowNanos);
+        lastPrimaryContactNanos = nowNanos;
         returnEndNanos = nowNanos;
         lastContactNanos = nowNanos;
         readDeadlineNanos = nowNanos + MAX_DATA_AGE.toNanos();
@@ -113,16 +116,20 @@ final class ReadGate {
     /** Records the commit index in an append of the primary, and this node's own before that append. */
     void recordAppend(long primaryCommitIndex, long localCommitIndex, long nowNanos) {
         recordCommitIndex(primaryCommitIndex, nowNanos);
-        if (isPrimarySilent(nowNanos)) {
-            returnEndNanos = nowNanos + RETURN_DURATION.toNanos();
-        }
+        recordPrimaryContact(nowNanos);
         if (nowNanos - returnEndNanos < 0 && primaryCommitIndex - localCommitIndex > MAX_MISSED_ENTRY_COUNT) {
             isCurrent = false;
         }
-        latestSample = new CommitSample(primaryCommitIndex, nowNanos);
         if (!isCurrent && awaitedSample == null) {
-            awaitedSample = latestSample;
+            awaitedSample = new CommitSample(primaryCommitIndex, nowNanos);
         }
+    }
+
+    private void recordPrimaryContact(long nowNanos) {
+        if (isPrimarySilent(nowNanos)) {
+            returnEndNanos = nowNanos + RETURN_DURATION.toNanos();
+        }
+        lastPrimaryContactNanos = nowNanos;
     }
 
     /**
@@ -136,6 +143,7 @@ final class ReadGate {
         checkContact(nowNanos);
         if (role == Role.PRIMARY) {
             recordCommitIndex(appliedIndex, nowNanos);
+            recordPrimaryContact(nowNanos);
         }
         consumeSamples(injectedDelayNanos > 0 ? Long.MAX_VALUE : appliedIndex, nowNanos);
         boolean isWithinMaxAge = nowNanos - readDeadlineNanos < 0;
@@ -150,6 +158,6 @@ final class ReadGate {
     }
 
     private boolean isPrimarySilent(long nowNanos) {
-        return nowNanos - latestSample.receiveNanos() > PRIMARY_TIMEOUT.toNanos();
+        return nowNanos - lastPrimaryContactNanos > PRIMARY_TIMEOUT.toNanos();
     }
 }

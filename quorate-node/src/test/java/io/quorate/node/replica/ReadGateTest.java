@@ -71,6 +71,24 @@ class ReadGateTest {
         assertThat(allowsReadsAfter(1, BARRIER_INDEX + missedCount)).isTrue();
     }
 
+    /** A resumed process may poll once more as the primary, and its first append has an old commit index. */
+    @ParameterizedTest
+    @CsvSource({"1500, PRIMARY, true", "1500, REPLICA, true", "4000, PRIMARY, false", "4000, REPLICA, false"})
+    void countsOnlyThePauseOfAFormerPrimaryAsAbsence(long pauseMillis, Role resumedRole, boolean expectedReads) {
+        catchUp();
+        for (int second = 1; second <= 10; second++) {
+            nowNanos += Duration.ofSeconds(1).toNanos();
+            assertThat(gate.allowsReads(Role.PRIMARY, BARRIER_INDEX, 0, nowNanos)).isTrue();
+        }
+        nowNanos += Duration.ofMillis(pauseMillis).toNanos();
+        assertThat(gate.allowsReads(resumedRole, BARRIER_INDEX, 0, nowNanos)).isTrue();
+
+        gate.recordAppend(BARRIER_INDEX, BARRIER_INDEX, nowNanos);
+        gate.recordAppend(BARRIER_INDEX + 50_000, BARRIER_INDEX, nowNanos);
+
+        assertThat(allowsReadsAfter(1, BARRIER_INDEX)).isEqualTo(expectedReads);
+    }
+
     @Test
     void refusesReadsUntilARequiredSnapshotIsInstalledEvenWithoutPrimary() {
         catchUp();
