@@ -7,4 +7,7 @@ import org.jspecify.annotations.Nullable;
 final class PendingCommit {
     /** Completes once the entry is committed and every new read waits for its apply. Fails if the commit does. */
     final CompletableFuture<@Nullable Void> acknowledged = new CompletableFuture<>();
+
+    /** False once the entry is appended to the log, or a flush of its batch has been requested. */
+    volatile boolean awaitsBatch = true;
 }

@@ -68,6 +68,11 @@ public final class Transaction {
         }
 
         @Override
+        public void recordAppend() {
+            pending.awaitsBatch = false;
+        }
+
+        @Override
         public void acknowledgeEarly() {
             trace.replacePhase(WritePhase.APPLY, WritePhase.QUEUE);
             runOnExecutor(() -> pending.acknowledged.complete(null));
@@ -414,6 +419,7 @@ public final class Transaction {
         synchronized (this) {
             manager.commitService.submit(epoch, payload, commit);
             if (locks.hasWaiters()) {
+                commit.pending.awaitsBatch = false;
                 manager.commitService.flushEntries();
             }
             locks.releaseLocks(commit.pending);

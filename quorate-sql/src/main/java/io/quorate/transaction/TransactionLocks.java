@@ -56,7 +56,7 @@ public final class TransactionLocks {
     }
 
     /** Returns whether another transaction waits for one of the key locks. */
-    boolean hasWaiters() {
+    public boolean hasWaiters() {
         for (KeyLock lock : locks) {
             if (lock.hasWaiters()) {
                 return true;
@@ -159,6 +159,21 @@ public final class TransactionLocks {
             // The outcome of the other commit may be unknown, but this transaction has submitted nothing.
             throw commitService.createWriteRefusal();
         });
+    }
+
+    /** Sends the batch of a dependency at once. Call it before {@link #drainDependencies} if the locks outlast the reply. */
+    public void flushDependencies() {
+        if (dependencies == null) {
+            return;
+        }
+        boolean needsFlush = false;
+        for (PendingCommit commit : dependencies) {
+            needsFlush |= commit.awaitsBatch;
+            commit.awaitsBatch = false;
+        }
+        if (needsFlush) {
+            commitService.flushEntries();
+        }
     }
 
     /** The ranges of a commit remain until it is applied, and make those who pass them depend on it. */

@@ -50,6 +50,10 @@ public final class TestLog implements CommitService {
         return pendingEntries.size();
     }
 
+    synchronized void appendLastEntry() {
+        pendingEntries.getLast().callback().recordAppend();
+    }
+
     /** Acknowledges the last pending entry. Read confirmations then wait until it is applied. */
     synchronized void acknowledgeLastEntry() {
         if (acknowledgedEntriesApplied.isDone()) {

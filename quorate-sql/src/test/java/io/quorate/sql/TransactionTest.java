@@ -31,6 +31,37 @@ class TransactionTest extends EngineTestBase {
         assertThat(log.getFlushCount()).isEqualTo(1);
     }
 
+    @ParameterizedTest
+    @CsvSource({"BEGIN, false, 1", "BEGIN, true, 0", "DO 0, false, 0"})
+    void flushesABatchedCommitOnWhichAnOpenTransactionDepends(String prefix, boolean isAppended, int expectedCount) {
+        second.executeAll(prefix);
+        log.pauseCommits();
+        var write = first.startStatement("UPDATE t SET n = 1 WHERE id = 1");
+        if (isAppended) {
+            log.appendLastEntry();
+        }
+        var dependent = second.startStatement("UPDATE t SET n = 2 WHERE id = 1");
+
+        assertThat(log.getFlushCount()).isEqualTo(expectedCount);
+        assertNoReply(write, dependent);
+        log.resumeCommits();
+        assertThat(getSummary(dependent)).isEqualTo("ok 1");
+    }
+
+    @Test
+    void flushesTheConfirmationOfAWriteWithoutEffectOnlyIfALockHasWaiters() {
+        first.executeAll("BEGIN", "UPDATE t SET n = 1 WHERE id = 1", "DELETE FROM t WHERE id = 8");
+        assertThat(log.getFlushCount()).isZero();
+        var waiting = second.startStatement("UPDATE t SET n = 2 WHERE id = 1");
+        waitForState(2, "Waiting for row lock; blocked by 1");
+
+        first.executeAll("DELETE FROM t WHERE id = 9");
+
+        assertThat(log.getFlushCount()).isOne();
+        first.executeAll("COMMIT");
+        assertThat(getSummary(waiting)).isEqualTo("ok 1");
+    }
+
     @Test
     void appliesUnscopedIsolationVariableToNextTransactionOnly() {
         first.executeAll("SET @@transaction_isolation = 'READ-COMMITTED'");

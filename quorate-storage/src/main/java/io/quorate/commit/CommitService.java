@@ -31,6 +31,9 @@ public interface CommitService {
          */
         default void acknowledgeEarly() {}
 
+        /** Reports that a write entry has left its batch, so {@link #flushEntries} no longer affects it. The call is optional. */
+        default void recordAppend() {}
+
         /** Returns the SQL account that the entry records from group version 4, or null. */
         default @Nullable String getAccount() {
             return null;
@@ -110,7 +113,7 @@ public interface CommitService {
      */
     void submit(long epoch, byte[] payload, Callback callback);
 
-    /** Sends the submitted entries without waiting for their batch to fill, because other clients queue behind them. */
+    /** Sends the submitted entries and confirmations without waiting for their batch to fill, because other clients queue behind them. */
     default void flushEntries() {}
 
     /** Succeeds once a majority has confirmed, after this call, that this node is the primary of {@code epoch}. */

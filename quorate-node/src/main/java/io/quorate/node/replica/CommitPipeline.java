@@ -321,6 +321,7 @@ final class CommitPipeline implements CommitService {
             unconfirmedReads.add(new WaitingRead(result, request));
         } else {
             lastAppendedIndex = result;
+            request.callback().recordAppend();
             traces.recordAppend(result, request.callback().getTrace());
             replies.addCommit(result, nowNanos, payload, request.callback());
         }

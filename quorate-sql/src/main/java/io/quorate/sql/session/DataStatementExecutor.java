@@ -135,7 +135,7 @@ record DataStatementExecutor(StatementRunner runner, Execution execution) {
                 result,
                 null,
                 transactions.isMultiStatement()
-                        ? transaction.getLocks().drainDependencies()
+                        ? awaitDependencies(transaction)
                         : transactions.commit(execution.createSessionResult(result), execution.createLockRequester()));
     }
 
@@ -152,10 +152,23 @@ record DataStatementExecutor(StatementRunner runner, Execution execution) {
 
     /** Without a log entry of its own, a reply waits for the pending images that it read and for a majority. */
     private CompletableFuture<?> confirmObservations(Transaction transaction, long epoch) {
-        return CompletableFuture.allOf(
-                transaction.getLocks().drainDependencies(),
-                CommitService.adaptCallback(
-                        callback -> execution.session.services.commitService.confirmEpoch(epoch, callback)));
+        CommitService commitService = execution.session.services.commitService;
+        CompletableFuture<?> confirmation =
+                CommitService.adaptCallback(callback -> commitService.confirmEpoch(epoch, callback));
+        if (execution.session.transactions.isMultiStatement()
+                && !transaction.isLarge()
+                && transaction.getLocks().hasWaiters()) {
+            commitService.flushEntries();
+        }
+        return CompletableFuture.allOf(awaitDependencies(transaction), confirmation);
+    }
+
+    /** An open transaction holds its locks during this wait, which therefore must not include the filling of a batch. */
+    private CompletableFuture<?> awaitDependencies(Transaction transaction) {
+        if (execution.session.transactions.isMultiStatement()) {
+            transaction.getLocks().flushDependencies();
+        }
+        return transaction.getLocks().drainDependencies();
     }
 
     private static boolean mayDependOnRows(SqlException error) {
