@@ -42,6 +42,9 @@ public final class Transaction {
     private final class Commit implements CommitService.Callback {
         private final PendingCommit pending = new PendingCommit();
 
+        /** Like {@link PendingCommit#acknowledged}, but completes on {@link #executor}. */
+        private final CompletableFuture<@Nullable Void> reply = new CompletableFuture<>();
+
         /** Completes once the entry is applied or has failed. */
         private final CompletableFuture<Boolean> completion = new CompletableFuture<>();
 
@@ -75,7 +78,9 @@ public final class Transaction {
         @Override
         public void acknowledgeEarly() {
             trace.replacePhase(WritePhase.APPLY, WritePhase.QUEUE);
-            runOnExecutor(() -> pending.acknowledged.complete(null));
+            // The next holder of a lock keeps it until its reply, which need not wait for this session's event loop.
+            pending.acknowledged.complete(null);
+            runOnExecutor(() -> reply.complete(null));
         }
 
         @Override
@@ -84,6 +89,7 @@ public final class Transaction {
             runOnExecutor(() -> {
                 finishCommit(pending, error);
                 Futures.completeFuture(pending.acknowledged, error);
+                Futures.completeFuture(reply, error);
                 completion.complete(true);
             });
         }
@@ -431,10 +437,10 @@ public final class Transaction {
         }
         closeSnapshot();
         if (timer == null) {
-            return commit.pending.acknowledged;
+            return commit.reply;
         }
         // Only the session waits: the entry, its locks and the transactions that depend on it do not.
-        return commit.pending.acknowledged.thenCompose(_ -> {
+        return commit.reply.thenCompose(_ -> {
             trace.enterPhase(WritePhase.APPLY);
             return timer.thenRunAsync(() -> {}, executor);
         });
