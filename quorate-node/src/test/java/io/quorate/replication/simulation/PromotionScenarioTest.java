@@ -73,6 +73,22 @@ class PromotionScenarioTest extends GroupScenario {
     }
 
     @Test
+    void completesFailoverRequestDuringAnExtendedTimeout() {
+        n1.execute(process -> process.protocol.setLongPauseExpected(true));
+        for (int pauseMillis : new int[] {400, 700}) {
+            group.scheduler.runFor(100);
+            n1.process.pause();
+            group.scheduler.runFor(pauseMillis);
+            n1.process.resume();
+            commitWrites(1);
+        }
+        n1.process.pause();
+
+        assertThat(group.runOperation(n2, ReplicationProtocol::requestFailover).outcome())
+                .isEqualTo(COMPLETED);
+    }
+
+    @Test
     void appliesRequiredPayloadBeforeServing() {
         long epochStartIndex = group.checker.getCommitIndex() + 1;
         group.requiredPayloads.add(WriteKind.PLAIN.createPayload(0));

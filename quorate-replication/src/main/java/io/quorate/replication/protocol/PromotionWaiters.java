@@ -55,7 +55,7 @@ final class PromotionWaiters {
             if (!hasPrimary || node.getEpoch() > requestEpoch) {
                 return OperationResult.ofCompletion(describePrimary(primary));
             }
-            return elapsedMillis >= node.settings.getMaxPrimaryTimeoutMillis()
+            return elapsedMillis >= node.primaryTimeout.getAnnouncedTimeoutMillis()
                     ? OperationResult.ofNoChange(describePrimary(primary))
                     : null;
         });
