@@ -78,6 +78,23 @@ class PendingImageTest extends EngineTestBase {
     }
 
     @Test
+    void answersDependentWhileTheEventLoopOfTheCommitIsBlocked() {
+        second.executeAll("BEGIN");
+        log.pauseCommits();
+        var write = first.startStatement("UPDATE t SET n = 5 WHERE id = 1");
+        var dependent = second.startStatement("UPDATE t SET n = 6 WHERE id = 1");
+        assertNoReply(write, dependent);
+
+        first.updateSession(_ -> {
+            log.acknowledgeLastEntry();
+            assertThat(getSummary(dependent)).isEqualTo("ok 1");
+        });
+
+        assertThat(getSummary(write)).isEqualTo("ok 1");
+        log.resumeCommits();
+    }
+
+    @Test
     void neverShowsImageOfRefusedCommit() {
         third.executeAll("BEGIN");
         log.pauseCommits();
