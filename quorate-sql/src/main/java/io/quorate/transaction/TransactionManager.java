@@ -92,6 +92,11 @@ public final class TransactionManager {
         return gate.holdTable(tableId, HoldKind.METADATA_CHANGE, session);
     }
 
+    /** Returns the number of sessions that wait for a row, range or table lock. */
+    public int getLockWaitCount() {
+        return waits.getWaitCount();
+    }
+
     /** Returns the lock for which a session waits and the connections that hold it, or null if it does not wait. */
     public @Nullable String describeWait(LockOwner session) {
         return waits.describeWait(session);

@@ -48,6 +48,10 @@ final class WaitForGraph {
         }
     }
 
+    synchronized int getWaitCount() {
+        return waits.size();
+    }
+
     /** Makes every waiting request check its epoch. */
     synchronized void wakeAllWaiters() {
         waits.values().forEach(wait -> wait.signal().complete(true));

@@ -2,6 +2,7 @@ package io.quorate.node.sql;
 
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 
 /**
  * Decides how many event loops serve the clients (journal/event-loop-scaling.md). A few busy loops need fewer wake-ups
@@ -38,12 +39,19 @@ final class ActiveLoopCount {
     /** The expected rise of the demand at the start of a migration, which adds work to each write and runs it uncompiled. */
     private static final double MIGRATION_START_FACTOR = 1.5;
 
+    /**
+     * With this many sessions waiting for locks, all loops become active. A hot row's lock is held for several requests, so
+     * their time in the loops' queues limits the throughput (journal/sql-locking.md).
+     */
+    static final int CONTENDED_LOCK_WAIT_COUNT = 64;
+
     private static final long GROWTH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long SHRINK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private final int maxCount;
     private final BooleanSupplier migrationDetector;
     private final BooleanSupplier primaryDetector;
+    private final IntSupplier lockWaitCounter;
     private volatile int count;
     private boolean wasMigrating;
     private boolean wasPrimary;
@@ -54,7 +62,8 @@ final class ActiveLoopCount {
     private long intervalStartNanos;
     private long intervalBusyNanos;
 
-    ActiveLoopCount(int maxCount, BooleanSupplier migrationDetector, BooleanSupplier primaryDetector, long nowNanos) {
+    ActiveLoopCount(int maxCount, BooleanSupplier migrationDetector, BooleanSupplier primaryDetector, IntSupplier lockWaitCounter, long nowNanos) {
+        this.lockWaitCounter = lockWaitCounter;
         this.primaryDetector = primaryDetector;
         this.maxCount = maxCount;
         this.migrationDetector = migrationDetector;
@@ -77,7 +86,7 @@ final class ActiveLoopCount {
         boolean isMigrating = migrationDetector.getAsBoolean();
         boolean isPrimary = primaryDetector.getAsBoolean();
         double headroom = Math.max(isMigrating ? MIGRATION_HEADROOM : 0, isPrimary ? PRIMARY_HEADROOM : 0);
-        if (utilization >= SATURATED_UTILIZATION || (isPrimary && !wasPrimary)) {
+        if (utilization >= SATURATED_UTILIZATION || (isPrimary && !wasPrimary) || lockWaitCounter.getAsInt() >= CONTENDED_LOCK_WAIT_COUNT) {
             startInterval(maxCount, nowNanos);
         } else if (isMigrating && !wasMigrating) {
             startInterval(

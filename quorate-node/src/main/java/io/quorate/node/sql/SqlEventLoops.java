@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
 /** The event loops that run statements. Direct sessions use only as many of them as the load needs. Thread-safe. */
@@ -19,12 +20,12 @@ final class SqlEventLoops {
     private final List<EventLoop> loops = new ArrayList<>();
     private final AtomicInteger sessionCounter = new AtomicInteger();
 
-    SqlEventLoops(int maxCount, BooleanSupplier isMigrating, BooleanSupplier isPrimary) {
-        this(maxCount, READ_SLOT_COUNT, isMigrating, isPrimary);
+    SqlEventLoops(int maxCount, BooleanSupplier isMigrating, BooleanSupplier isPrimary, IntSupplier lockWaitCounter) {
+        this(maxCount, READ_SLOT_COUNT, isMigrating, isPrimary, lockWaitCounter);
     }
 
-    SqlEventLoops(int maxCount, int readSlotCount, BooleanSupplier isMigrating, BooleanSupplier isPrimary) {
-        activeLoops = new ActiveLoopCount(maxCount, isMigrating, isPrimary, System.nanoTime());
+    SqlEventLoops(int maxCount, int readSlotCount, BooleanSupplier isMigrating, BooleanSupplier isPrimary, IntSupplier lockWaitCounter) {
+        activeLoops = new ActiveLoopCount(maxCount, isMigrating, isPrimary, lockWaitCounter, System.nanoTime());
         group = NettyTransport.createEventLoopGroup(
                 "sql",
                 maxCount,

@@ -79,7 +79,8 @@ public final class SqlListener implements AutoCloseable {
         eventLoops = new SqlEventLoops(
                 eventLoopCount,
                 () -> backend.engine().hasRunningMigration(),
-                () -> backend.commits().getWritableEpoch() != CommitService.NO_EPOCH);
+                () -> backend.commits().getWritableEpoch() != CommitService.NO_EPOCH,
+                () -> backend.engine().getLockWaitCount());
         routers = new RouterConnections(
                 context,
                 publisher,

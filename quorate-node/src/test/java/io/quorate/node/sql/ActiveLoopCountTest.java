@@ -9,7 +9,8 @@ class ActiveLoopCountTest {
 
     private boolean isMigrating;
     private boolean isPrimary;
-    private final ActiveLoopCount activeLoops = new ActiveLoopCount(8, () -> isMigrating, () -> isPrimary, 0);
+    private int lockWaitCount;
+    private final ActiveLoopCount activeLoops = new ActiveLoopCount(8, () -> isMigrating, () -> isPrimary, () -> lockWaitCount, 0);
     private long nowNanos;
 
     @Test
@@ -41,6 +42,18 @@ class ActiveLoopCountTest {
         runLoad(0.5, 200);
 
         assertThat(runLoad(2, 1)).isEqualTo(8);
+    }
+
+    @Test
+    void keepsAllLoopsActiveWhileManySessionsWaitForLocks() {
+        lockWaitCount = ActiveLoopCount.CONTENDED_LOCK_WAIT_COUNT - 1;
+        assertThat(runLoad(0.5, 200)).isEqualTo(2);
+
+        lockWaitCount++;
+        assertThat(runLoad(0.5, 200)).isEqualTo(8);
+
+        lockWaitCount = 0;
+        assertThat(runLoad(0.5, 200)).isEqualTo(2);
     }
 
     @Test

@@ -48,7 +48,7 @@ final class EventLoopBlockReaderTest {
     }
 
     private EventLoop startLoop(int slotCount) {
-        loops.add(new SqlEventLoops(1, slotCount, () -> false, () -> false)
+        loops.add(new SqlEventLoops(1, slotCount, () -> false, () -> false, () -> 0)
                 .getGroup()
                 .next());
         return loops.getLast();

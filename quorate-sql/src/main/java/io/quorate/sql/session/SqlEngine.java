@@ -111,6 +111,10 @@ public final class SqlEngine implements AutoCloseable {
         return services.getTransactions().getGate().hasHolds();
     }
 
+    public int getLockWaitCount() {
+        return services.getTransactions().getLockWaitCount();
+    }
+
     /** Holds the commits of large transactions in all tables. Each of them can occupy apply for seconds. */
     public TableHold holdLargeCommits() {
         return services.getTransactions().holdLargeCommits();
