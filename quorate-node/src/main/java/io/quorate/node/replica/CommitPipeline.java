@@ -229,6 +229,8 @@ final class CommitPipeline implements CommitService {
                 holdTimer.cancel(false);
                 drainRequests();
             }
+            // The next holder of the lock commits soon, and would wait for the fsync of a batch that starts before then.
+            nextBatchNanos = nanoClock.getAsLong() + MAX_HOLD_NANOS;
         });
     }
 
