@@ -128,3 +128,9 @@ An unfinished migration of 0.1.0 builds again. So does one of 6b45cd6 that adds 
 swaps the names of a constraint's columns, or converts a `DOUBLE` to a string or a text to `JSON`.
 
 If a postponed migration was submitted at version 1 and got `complete` below version 3, pass `--postpone-cut-over` to its `revert`: the group has no record of the postponement.
+
+## Version 5
+
+Rolling upgrades start from 0.3.0, so `RollingUpgradeIT` runs that release. Two of its tests needed a running node of 0.2.0, and are deleted: the refusal of a
+migration that such a primary would round, and a recovery by such a node, which reports no generation. The remaining test now expects the binary log and the role
+`replication` to work before the raise, as they do at version 4.

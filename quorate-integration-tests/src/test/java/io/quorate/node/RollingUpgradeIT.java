@@ -1,21 +1,14 @@
 package io.quorate.node;
 
 import static io.quorate.testing.Polling.waitUntil;
-import static io.quorate.testing.SqlAssertions.assertSqlError;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.base.Deadline;
 import io.quorate.cluster.ClusterConfig;
 import io.quorate.cluster.ClusterFile;
-import io.quorate.cluster.ClusterFileEditor;
-import io.quorate.cluster.GenerationId;
 import io.quorate.cluster.MemoryProfile;
-import io.quorate.cluster.admin.Empty;
-import io.quorate.cluster.admin.Endpoint;
 import io.quorate.cluster.admin.GroupView;
-import io.quorate.cluster.admin.NodeApi;
 import io.quorate.cluster.admin.NodeStatus;
-import io.quorate.cluster.admin.RecoveryApi;
 import io.quorate.cluster.admin.check.CheckReport;
 import io.quorate.cluster.admin.check.GroupCheck;
 import io.quorate.cluster.admin.migration.MigrationApi;
@@ -97,60 +90,6 @@ class RollingUpgradeIT {
         }
     }
 
-    /** The previous release writes no generation into the cluster file. */
-    @Test
-    void followsRecoveryByPreviousReleaseOnceFileNamesIt() throws Exception {
-        startCluster();
-        upgradeProcess("g1-n1");
-        List.of("g1-n2", "g1-n3", "g1-n4", "g1-n5")
-                .forEach(id -> cluster.getProcess(id).kill());
-        recoverAsSoleMember("g1-n1");
-        cluster.getProcess("g1-n1").kill();
-        runPreviousRelease("local", "start-node", "--dir=" + cluster.getDirectory(), "g1-n2");
-        recoverAsSoleMember("g1-n2");
-
-        cluster.startProcess("g1-n1", Polling.TIMEOUT);
-
-        assertThat(callNode("g1-n1", NodeApi.STATUS).isServing()).isFalse();
-        assertThat(admin.readGroup().findPrimary()).isEmpty();
-        assertThat(admin.readGroup().generationProblem()).contains("does not decide");
-
-        GenerationId generation =
-                new GenerationId(1, callNode("g1-n2", NodeApi.STATUS).groupId());
-        ClusterFileEditor.writeGeneration(cluster.getConfig().file(), "g1", generation);
-
-        waitUntil(
-                "g1-n1 has read the file",
-                () -> generation
-                        .toString()
-                        .equals(callNode("g1-n1", NodeApi.STATUS).generation()));
-        assertThat(admin.waitForPrimary()).isEqualTo("g1-n2");
-        assertThat(callNode("g1-n1", NodeApi.STATUS).isServing()).isFalse();
-    }
-
-    @Test
-    void refusesMigrationThatAPrimaryOfTheEarlierReleaseWouldRound() throws Exception {
-        RunningGroup group = startCluster();
-        TableModel model = new TableModel(TableShape.ORDERS, TableChange.MAIN_JOB, 10, 1);
-        TableWorkload.loadTable(group.getEndpoints(), model, LOAD).close();
-        String database = "--database=" + TableLayout.DATABASE;
-        String rounding = "ALTER TABLE %s MODIFY price DECIMAL(12,1)".formatted(TableLayout.TABLE);
-        runMigrationCommand(
-                        "start",
-                        "ALTER TABLE %s ADD price DECIMAL(12,2)".formatted(TableLayout.TABLE),
-                        database,
-                        "--id=add")
-                .assertExitCode(0);
-
-        assertThat(runMigrationCommand("revert", "add").assertExitCode(3).stderr())
-                .contains("column 'price'");
-        assertThat(runMigrationCommand("start", rounding, database)
-                        .assertExitCode(3)
-                        .stderr())
-                .contains("column 'price'");
-        runMigrationCommand("start", rounding, database, "--accept-data-loss").assertExitCode(0);
-    }
-
     private CommandResult addReplicationAccount() {
         return CommandResult.runCommand(
                 "user",
@@ -167,29 +106,6 @@ class RollingUpgradeIT {
                 cluster.getCredentials().adminPassword())) {
             return BinlogPosition.read(connection);
         }
-    }
-
-    private CommandResult runMigrationCommand(String... arguments) {
-        List<String> command = new ArrayList<>(List.of(arguments));
-        command.addFirst("migration");
-        command.addAll(List.of("--wait", "--cluster=" + cluster.getConfig().file()));
-        return CommandResult.runCommand(command.toArray(String[]::new));
-    }
-
-    private void recoverAsSoleMember(String id) {
-        cluster.getClient()
-                .getAdminClient()
-                .call(
-                        cluster.getConfig().getNode(id).httpAddress(),
-                        RecoveryApi.RECOVER_GROUP,
-                        new RecoveryApi.RecoverRequest(List.of()),
-                        Polling.TIMEOUT);
-    }
-
-    private <R> R callNode(String id, Endpoint<Empty, R> endpoint) {
-        return cluster.getClient()
-                .getAdminClient()
-                .call(cluster.getConfig().getNode(id).httpAddress(), endpoint, Empty.INSTANCE, Polling.TIMEOUT);
     }
 
     private RunningGroup startCluster() throws IOException, InterruptedException {
@@ -233,9 +149,9 @@ class RollingUpgradeIT {
                 () -> admin.readMigration("across-versions").isAwaitingCompletion());
         upgradeProcess("g1-n4");
         promoteNode("g1-n2");
-        assertThat(listAppliedVersions()).hasSize(5).containsOnly(GroupVersion.V3.getNumber());
-        assertThat(addReplicationAccount().exitCode()).isNotZero();
-        assertSqlError(1235, this::readBinlogPosition);
+        assertThat(listAppliedVersions()).hasSize(5).containsOnly(GroupVersion.V4.getNumber());
+        addReplicationAccount().assertExitCode(0);
+        assertThat(readBinlogPosition().gtids()).contains(":1-");
         restartWithEmptyDisk(
                 "g1-n5", () -> runPreviousRelease("local", "start-node", "--dir=" + cluster.getDirectory(), "g1-n5"));
 
@@ -244,7 +160,6 @@ class RollingUpgradeIT {
                 "every node has the latest group version",
                 () -> listAppliedVersions().equals(Collections.nCopies(5, GroupVersion.LATEST.getNumber())));
         completeMigration("across-versions");
-        addReplicationAccount().assertExitCode(0);
         assertThat(readBinlogPosition().gtids()).contains(":1-");
         CheckReport report = new GroupCheck(
                         cluster.getClient(),

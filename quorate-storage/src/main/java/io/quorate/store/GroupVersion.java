@@ -20,9 +20,11 @@ public enum GroupVersion {
     /** Release 0.2.0. */
     V3(3),
     /** Release 0.3.0. */
-    V4(4);
+    V4(4),
+    /** Release 0.4.0. */
+    V5(5);
 
-    public static final GroupVersion LATEST = V4;
+    public static final GroupVersion LATEST = V5;
 
     /**
      * The version of the oldest release that may run beside this one. A primary raises its group to it before it serves,
