@@ -7,9 +7,13 @@ import io.quorate.base.SqlException;
 import io.quorate.language.stored.TableExpressions;
 import io.quorate.language.syntax.Statement.Locking;
 import io.quorate.schema.Column;
+import io.quorate.schema.ColumnType;
 import io.quorate.schema.ForeignKey;
 import io.quorate.schema.codec.KeyCodec;
+import io.quorate.schema.collation.CollationKeys;
+import io.quorate.schema.value.Binary;
 import io.quorate.schema.value.Coercion;
+import io.quorate.schema.value.Text;
 import io.quorate.sql.plan.ExecutionContext;
 import io.quorate.sql.plan.TableUse;
 import io.quorate.sql.write.ForeignKeyPlan.Step;
@@ -136,7 +140,8 @@ final class ForeignKeyEnforcer {
 
     /**
      * Returns the steps that remain for {@code row}. Its parents are locked before it is written, or a transaction that
-     * deletes one of them would wait for this row, in a deadlock.
+     * deletes one of them would wait for this row, in a deadlock. A parent that the row's own cascades can change is
+     * checked again.
      */
     private List<Step> lockParents(ChangedRow row, @Nullable ForeignKey cause) {
         List<Step> remaining = new ArrayList<>();
@@ -152,7 +157,8 @@ final class ForeignKeyEnforcer {
                 if (key != null
                         && (step.link() == null
                                 || lockParent(step, key) == null
-                                || isOnPath(plan.getOtherUse(step).table()))) {
+                                || isOnPath(plan.getOtherUse(step).table())
+                                || plan.cascadesTo(plan.getOtherUse(step)))) {
                     remaining.add(step);
                 }
             }
@@ -362,7 +368,12 @@ final class ForeignKeyEnforcer {
                     continue;
                 }
             }
-            values[positions[part]] = coerceValue(step, value, table.getColumn(positions[part]));
+            Column column = table.getColumn(positions[part]);
+            Object stored = coerceValue(step, value, column);
+            if (value != null && !isSameKey(value, requireNonNull(stored), column.type())) {
+                throw step.key().createReferencedRowError(step.getOtherTable());
+            }
+            values[positions[part]] = stored;
             assignedPositions.set(positions[part]);
         }
         TableExpressions expressions = table.getExpressions();
@@ -386,6 +397,18 @@ final class ForeignKeyEnforcer {
         return Coercion.coerceIgnoringErrors(value, column, context.getTimeZone(), 1, _ -> {
             throw step.key().createReferencedRowError(step.getOtherTable());
         });
+    }
+
+    /** An assignment cuts trailing white space and pads a BINARY without a warning, which can give another parent's key. */
+    private static boolean isSameKey(Object parentValue, Object childValue, ColumnType childType) {
+        return switch (parentValue) {
+            case Text text ->
+                text.countCharacters() <= childType.length()
+                        && CollationKeys.of(childType.collation()).compare(text.bytes(), ((Text) childValue).bytes())
+                                == 0;
+            case Binary binary -> binary.equals(childValue);
+            default -> true;
+        };
     }
 
     private SqlException createDuplicateError(TableLayout child, TableWrites.Conflict conflict) {
