@@ -18,9 +18,11 @@ public enum ConversionVersion {
     /** Generates six digits of a FLOAT in a string column. */
     V3,
     /** Differs from {@link #V3} only as the version of a stored expression, so no migration plan names it. */
-    V4;
+    V4,
+    /** Keeps the instant of a text with an offset in the hour that a time zone repeats. Stored expressions use UTC, and remain at {@link #V4}. */
+    V5;
 
-    public static final ConversionVersion LATEST = V4;
+    public static final ConversionVersion LATEST = V5;
 
     private static final ScopedValue<ConversionVersion> CURRENT = ScopedValue.newInstance();
 

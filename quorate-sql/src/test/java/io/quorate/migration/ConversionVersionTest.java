@@ -19,12 +19,14 @@ import io.quorate.schema.TableDefinition;
 import io.quorate.schema.codec.RowCodec;
 import io.quorate.schema.codec.ValueCheck;
 import io.quorate.schema.value.Binary;
+import io.quorate.schema.value.ColumnConversion;
 import io.quorate.schema.value.EnumValue;
 import io.quorate.schema.value.Text;
 import io.quorate.sql.ddl.CreateTable;
 import io.quorate.sql.ddl.DdlParser;
 import io.quorate.store.GroupVersion;
 import java.time.Instant;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
@@ -100,6 +102,21 @@ class ConversionVersionTest {
         assertThat(convertRow(plan, ConversionVersion.V2, 1L, Text.of(text))[1]).isNotNull();
         assertThatThrownBy(() -> convertRow(plan, ConversionVersion.V3, 1L, Text.of(text)))
                 .hasMessageContaining("Incorrect");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"V4, 2024-10-27T00:30:00Z", "V5, 2024-10-27T01:30:00Z"})
+    void keepsOffsetInRepeatedHourFromGroupVersion5(GroupVersion groupVersion, Instant expected) {
+        MigrationPlan plan = planChange(createTable("id INT PRIMARY KEY, s VARCHAR(30)"), "MODIFY s TIMESTAMP")
+                .withConversionRules(groupVersion);
+
+        assertThat(ColumnConversion.convertValue(
+                        Text.of("2024-10-27 02:30:00+01:00"),
+                        plan.source().columns().get(1).type(),
+                        plan.target().columns().get(1),
+                        ZoneId.of("Europe/Berlin"),
+                        plan.selectConversionVersion(GroupVersion.LATEST)))
+                .isEqualTo(expected);
     }
 
     @Test

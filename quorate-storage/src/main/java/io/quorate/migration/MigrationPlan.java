@@ -46,7 +46,9 @@ public record MigrationPlan(
         /** The target keeps the source's rows, each of which must fit it. From group version 4 on. */
         VALIDATE_ROWS,
         /** Both layouts include changes that were made since the start. From group version 4 on. */
-        OVERTAKEN
+        OVERTAKEN,
+        /** Rows are converted under {@link ConversionVersion#V5}. From group version 5 on. */
+        VERSION_5_CONVERSION
     }
 
     public MigrationPlan(
@@ -79,6 +81,12 @@ public record MigrationPlan(
                 layoutVersion, source, target, autoIncrement, Set.copyOf(extended), firstLaterColumnId);
     }
 
+    /** Returns this new plan with the conversion rules that every node of a group at {@code groupVersion} has. */
+    public MigrationPlan withConversionRules(GroupVersion groupVersion) {
+        MigrationPlan plan = withRule(Rule.VERSION_3_CONVERSION);
+        return groupVersion.isAtLeast(GroupVersion.V5) ? plan.withRule(Rule.VERSION_5_CONVERSION) : plan;
+    }
+
     /** Returns this running plan after another change has made {@code newSource} the table's layout. */
     MigrationPlan includeOvertaking(long newLayoutVersion, TableDefinition newSource, TableDefinition newTarget) {
         int firstId =
@@ -89,6 +97,9 @@ public record MigrationPlan(
 
     /** Returns the rules on which all nodes agree for a build that is opened at {@code groupVersion}. */
     public ConversionVersion selectConversionVersion(GroupVersion groupVersion) {
+        if (hasRule(Rule.VERSION_5_CONVERSION)) {
+            return ConversionVersion.V5;
+        }
         if (hasRule(Rule.VERSION_3_CONVERSION)) {
             return ConversionVersion.V3;
         }

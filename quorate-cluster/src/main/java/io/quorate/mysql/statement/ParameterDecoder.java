@@ -9,19 +9,23 @@ import io.quorate.base.ErrorCode;
 import io.quorate.base.SqlException;
 import io.quorate.mysql.PayloadReader;
 import io.quorate.schema.CharacterSet;
+import io.quorate.schema.ColumnType;
 import io.quorate.schema.value.Binary;
 import io.quorate.schema.value.Text;
+import io.quorate.schema.value.ValueFormat;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.time.ZoneOffset;
 import java.time.temporal.ChronoField;
 import java.time.temporal.ChronoUnit;
 import java.time.temporal.ValueRange;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 public final class ParameterDecoder {
     private static final int UNSIGNED_FLAG = 0x80;
     private static final int MAX_DECIMAL_TEXT_LENGTH = 400;
+    private static final int DATE_TIME_LENGTH = 11;
 
     private final int parameterCount;
     private final Map<Integer, ByteWriter> longData = new HashMap<>();
@@ -104,8 +109,9 @@ public final class ParameterDecoder {
             case FieldType.FLOAT -> requireFinite(Float.intBitsToFloat(reader.readInt()));
             case FieldType.DOUBLE -> requireFinite(Double.longBitsToDouble(reader.readInteger(Double.BYTES)));
             case FieldType.DECIMAL, FieldType.NEWDECIMAL -> decodeDecimal(reader.readLengthEncodedBytes());
-            case FieldType.DATE -> readDateTime(reader).toLocalDate();
-            case FieldType.DATETIME, FieldType.TIMESTAMP -> readDateTime(reader);
+            case FieldType.DATE ->
+                readDateTime(readZeroPadded(reader, DATE_TIME_LENGTH)).toLocalDate();
+            case FieldType.DATETIME, FieldType.TIMESTAMP -> decodeDateTime(reader.readBytes(reader.readByte()));
             case FieldType.TIME -> readTime(reader);
             default -> decodeString(reader.readLengthEncodedBytes(), type, clientCharset);
         };
@@ -155,8 +161,27 @@ public final class ParameterDecoder {
                 : new Binary(bytes);
     }
 
-    private static LocalDateTime readDateTime(PayloadReader reader) {
-        PayloadReader fields = readZeroPadded(reader, 11);
+    /** Returns a value that ends with a time zone offset in minutes as the text of its literal. */
+    private static Object decodeDateTime(byte[] bytes) {
+        PayloadReader fields = new PayloadReader(Arrays.copyOf(bytes, DATE_TIME_LENGTH + Short.BYTES));
+        LocalDateTime dateTime = readDateTime(fields);
+        if (bytes.length <= DATE_TIME_LENGTH) {
+            return dateTime;
+        }
+        short minutes = (short) fields.readShort();
+        return Text.of(String.format(
+                Locale.ROOT,
+                "%s%s%02d:%02d",
+                ValueFormat.format(
+                        dateTime,
+                        dateTime.get(ChronoField.MICRO_OF_SECOND) == 0 ? 0 : ColumnType.MAX_TEMPORAL_SCALE,
+                        ZoneOffset.UTC),
+                minutes < 0 ? "-" : "+",
+                Math.abs(minutes / 60),
+                Math.abs(minutes % 60)));
+    }
+
+    private static LocalDateTime readDateTime(PayloadReader fields) {
         try {
             LocalDate date = LocalDate.of(fields.readShort(), fields.readByte(), fields.readByte());
             ValueRange.of(0, 9999).checkValidValue(date.getYear(), ChronoField.YEAR);

@@ -37,6 +37,8 @@ class ParameterDecoderTest {
                 Arguments.of("f600 04312e3530", new BigDecimal("1.50")),
                 Arguments.of("0a00 04da070a11", LocalDate.of(2010, 10, 17)),
                 Arguments.of("0c00 0bda070a11131b1e01000000", LocalDateTime.parse("2010-10-17T19:27:30.000001")),
+                Arguments.of("0c00 0dda070a11131b1e01000000b6fe", Text.of("2010-10-17 19:27:30.000001-05:30")),
+                Arguments.of("0700 0dda070a11131b1e000000000000", Text.of("2010-10-17 19:27:30+00:00")),
                 Arguments.of("0b00 080101000000020304", Duration.parse("-P1DT2H3M4S")),
                 Arguments.of("fd00 02c3a9", Text.of("é")),
                 Arguments.of("fd00 01e9", new Binary(new byte[] {(byte) 0xE9})),

@@ -237,8 +237,7 @@ final class MigrationPlanner {
         MigrationPlan resolved =
                 new MigrationPlan(plan.layoutVersion(), plan.source(), target, plan.autoIncrement(), plan.rules());
 
-        return recordFormerKey(DataLossRules.addRules(resolved, spec))
-                .withRule(MigrationPlan.Rule.VERSION_3_CONVERSION);
+        return recordFormerKey(DataLossRules.addRules(resolved, spec)).withConversionRules(store.getGroupVersion());
     }
 
     private MigrationPlan planLayout(MigrationSpec spec, Instant time) {

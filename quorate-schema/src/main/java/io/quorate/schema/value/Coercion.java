@@ -111,9 +111,7 @@ public final class Coercion {
         Object result = dateTime == null
                 ? null
                 : fitDateTime(
-                        dateTime,
-                        type,
-                        value instanceof Instant instant ? zone.getRules().getOffset(instant) : zone);
+                        dateTime, type, type.kind() == TypeKind.TIMESTAMP ? Temporals.resolveZone(value, zone) : zone);
         if (result == null) {
             errors.reportIncorrectValue(type.kind() == TypeKind.DATE ? "date" : "datetime", value);
             return getImplicitDefault(type);

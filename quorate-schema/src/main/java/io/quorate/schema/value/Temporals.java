@@ -81,6 +81,28 @@ public final class Temporals {
                 : LocalDateTime.ofInstant(prefix.value().toInstant(offset), zone);
     }
 
+    /**
+     * Returns the offset of {@code zone} at the instant that {@code value} names, or {@code zone} itself for a local time.
+     * A local time can occur twice, so only the offset leads from {@link #toDateTime} back to that instant.
+     */
+    static ZoneId resolveZone(Object value, ZoneId zone) {
+        if (value instanceof Instant instant) {
+            return zone.getRules().getOffset(instant);
+        }
+        if (value instanceof Temporal
+                || value instanceof Duration
+                || value instanceof Number
+                || zone.getRules().isFixedOffset()
+                || !ConversionVersion.getCurrentOrStatementVersion().isAtLeast(ConversionVersion.V5)) {
+            return zone;
+        }
+        Prefix<LocalDateTime> prefix = scanDateTime(ValueFormat.format(value, 0, zone));
+        ZoneOffset offset = prefix == null ? null : prefix.offset();
+        return prefix == null || offset == null
+                ? zone
+                : zone.getRules().getOffset(prefix.value().toInstant(offset));
+    }
+
     private static boolean usesScanner() {
         return ConversionVersion.getCurrentOrStatementVersion().isAtLeast(ConversionVersion.V3);
     }
