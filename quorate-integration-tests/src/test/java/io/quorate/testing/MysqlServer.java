@@ -48,8 +48,13 @@ public final class MysqlServer implements BeforeAllCallback, AfterAllCallback {
 
     /** Call it after {@link #withBinaryLog}. */
     public MysqlServer withIgnoredDatabase(String database) {
-        binaryLogOptions = Stream.concat(binaryLogOptions.stream(), Stream.of("--binlog-ignore-db=" + database))
-                .toList();
+        return withOption("--binlog-ignore-db=" + database);
+    }
+
+    /** Call it after {@link #withBinaryLog}. */
+    public MysqlServer withOption(String option) {
+        binaryLogOptions =
+                Stream.concat(binaryLogOptions.stream(), Stream.of(option)).toList();
         return this;
     }
 

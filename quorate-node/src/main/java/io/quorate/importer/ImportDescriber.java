@@ -3,8 +3,11 @@ package io.quorate.importer;
 import io.quorate.cluster.admin.importer.ImportStatus;
 import io.quorate.cluster.admin.importer.ImportStatus.State;
 import io.quorate.importer.source.SourceSchema;
+import io.quorate.schema.value.GtidSet;
 import io.quorate.sql.api.BinaryLog;
+import java.util.Arrays;
 import java.util.Optional;
+import java.util.stream.Collectors;
 
 /** Combines the replicated state of an import with the measurements of its run. Thread-safe. */
 record ImportDescriber(String group, ImportRunner runner, ImportRegistry registry, BinaryLog binaryLog) {
@@ -39,15 +42,25 @@ record ImportDescriber(String group, ImportRunner runner, ImportRegistry registr
                 stored.settings().maxRowsPerSecond(),
                 progress.position().gtids(),
                 progress.state() == State.COMPLETED
-                        ? findCompletionGtids(stored.id()).orElse(null)
+                        ? findCompletionGtids(stored).orElse(null)
                         : null,
                 schema.warnings());
     }
 
-    private Optional<String> findCompletionGtids(String id) {
-        return registry.findEndIndex(id)
-                .flatMap(index -> binaryLog
-                        .findContents()
-                        .map(log -> log.listExecutedGtids(index).toString()));
+    private Optional<String> findCompletionGtids(StoredImport stored) {
+        return registry.findEndIndex(stored.id())
+                .flatMap(index -> binaryLog.findContents().map(log -> log.listExecutedGtids(index)))
+                .map(gtids -> subtractSourceGtids(
+                        gtids, stored.getProgress().position().gtids()));
+    }
+
+    /** MySQL refuses to add a GTID to {@code gtid_purged} that it has, as it does after replicating from the group. */
+    private static String subtractSourceGtids(GtidSet groupGtids, String sourceGtids) {
+        // The other elements can have tags, which GtidSet does not parse.
+        String sharedGtids = Arrays.stream(sourceGtids.split(",", -1))
+                .filter(element -> groupGtids.listSources().stream()
+                        .anyMatch(source -> element.strip().startsWith(source.toString())))
+                .collect(Collectors.joining(","));
+        return groupGtids.subtract(GtidSet.parse(sharedGtids)).toString();
     }
 }

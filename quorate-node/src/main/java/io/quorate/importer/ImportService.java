@@ -13,6 +13,7 @@ import io.quorate.cluster.admin.migration.MigrationApi;
 import io.quorate.cluster.security.AdminTokens;
 import io.quorate.commit.CommitService;
 import io.quorate.importer.source.ImportException;
+import io.quorate.importer.source.ReverseReplication;
 import io.quorate.importer.source.SourceConnection;
 import io.quorate.importer.source.SourceInspector;
 import io.quorate.importer.source.SourceSchema;
@@ -50,11 +51,13 @@ public final class ImportService implements AutoCloseable {
     private final ImportRegistry registry;
     private final ImportRunner runner;
     private final ImportDescriber describer;
+    private final BinaryLog binaryLog;
     private final PeriodicTask supervision;
 
     /** Loads the imports of the store. Apply must not have started. */
     public ImportService(ImportHost host, AdminTokens tokens, BinaryLog binaryLog) {
         this.host = host;
+        this.binaryLog = binaryLog;
         registry = new ImportRegistry(host.store());
         host.store().getApplier().registerHandler(PayloadKind.IMPORT, registry);
         runner = new ImportRunner(host, registry, new SourceCipher(tokens));
@@ -94,10 +97,13 @@ public final class ImportService implements AutoCloseable {
         } catch (IllegalArgumentException e) {
             throw OperationException.ofInvalidInput("invalid import id: " + e.getMessage());
         }
-        checkTarget(request.database());
+        InternalDatabase.checkUserDatabase(request.database());
 
         SourceSchema schema;
         try (SourceConnection connection = new SourceConnection(request.source(), ImportRun.RESPONSE_TIMEOUT)) {
+            // The refusal of a target with tables advises a DROP DATABASE, so it must come second.
+            checkReverseReplication(connection, request.database());
+            checkTarget(request.database());
             schema = prepareSchema(new SourceInspector(connection, request.database()), request, null);
         }
         StoredImport.Revision revision = new StoredImport.Revision(
@@ -115,12 +121,21 @@ public final class ImportService implements AutoCloseable {
         }
     }
 
+    private void checkReverseReplication(SourceConnection connection, String database) {
+        binaryLog
+                .findContents()
+                .ifPresent(log -> ReverseReplication.checkAbsent(
+                        connection,
+                        database,
+                        log.listExecutedGtids(host.store().getAppliedIndex()).listSources()));
+    }
+
     private void checkTarget(String database) {
-        InternalDatabase.checkUserDatabase(database);
         host.store().getImportTargets().checkWriteAccess(database);
         if (!host.store().getCatalog().listTables(database).isEmpty()) {
             throw OperationException.ofRefusal(
-                    "database %s already has tables in group %s; drop it first".formatted(database, host.group()));
+                    "database %s already has tables in group %s; detach every MySQL replica that must keep it (STOP REPLICA; RESET REPLICA ALL), and then drop it in the group"
+                            .formatted(database, host.group()));
         }
     }
 
@@ -183,6 +198,7 @@ public final class ImportService implements AutoCloseable {
         try (SourceConnection connection = new SourceConnection(request.source(), ImportRun.RESPONSE_TIMEOUT)) {
             SourceInspector inspector = new SourceInspector(connection, database);
             inspector.checkServer();
+            checkReverseReplication(connection, database);
             if (!inspector.listAdditions(schema, schema.parseTables()).isEmpty()) {
                 host.store().getGroupVersion().requireAtLeast(GroupVersion.V4, "Adding to an import");
                 additions = prepareSchema(inspector, request, schema);

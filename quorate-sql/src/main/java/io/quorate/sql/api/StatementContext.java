@@ -7,6 +7,7 @@ import io.quorate.language.runtime.SessionOptions;
 import io.quorate.language.runtime.SqlMode;
 import io.quorate.schema.ForeignKeyMode;
 import io.quorate.schema.TableDefinition;
+import io.quorate.store.ReadView;
 import io.quorate.store.payload.SessionResult;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -92,6 +93,10 @@ public interface StatementContext {
 
     /** Returns the log index of the transaction's consistent snapshot, or without one the latest that a read would see. */
     long getBinlogIndex();
+
+    /** Returns the consistent snapshot whose position in the binary log the client can have, or null. The caller must not close it. */
+    @Nullable
+    ReadView findBinlogSnapshot();
 
     /** Returns the user variables that are not NULL. */
     Map<String, Object> listUserVariables();

@@ -11,6 +11,7 @@ import io.quorate.store.ReadView;
 import io.quorate.store.Store;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Answers SHOW and DESCRIBE statements, and supplies the system tables to the query planner. Thread-safe. */
@@ -36,9 +37,18 @@ public final class MetadataService {
     private <T> T applyExecutor(
             Statement.Show statement, StatementContext context, BiFunction<ShowExecutor, Boolean, T> action) {
         String sql = TokenCursor.convertToDefaultMode(statement.text(), context.getLexicalMode());
+        return applySystemRows(
+                context, rows -> action.apply(new ShowExecutor(sql, rows, ddlService), statement.where() != null));
+    }
+
+    /** A consumer of the binary log repeats the DDL after its snapshot's position, so it needs the definitions of that position. */
+    private <T> T applySystemRows(StatementContext context, Function<SystemRows, T> action) {
+        ReadView snapshot = context.findBinlogSnapshot();
+        if (snapshot != null) {
+            return action.apply(new SystemRows(store, snapshot, context));
+        }
         try (ReadView view = store.openReadView()) {
-            return action.apply(
-                    new ShowExecutor(sql, new SystemRows(store, view, context), ddlService), statement.where() != null);
+            return action.apply(new SystemRows(store, view, context));
         }
     }
 
@@ -56,11 +66,10 @@ public final class MetadataService {
     public List<@Nullable Object[]> readRows(String database, String table, StatementContext context) {
         SystemTables.SystemTable systemTable =
                 SystemTables.findTable(database + "." + table).orElseThrow();
-        try (ReadView view = store.openReadView()) {
-            return MetadataRow.toArrays(
-                    new SystemRows(store, view, context)
-                            .readRows(systemTable, view.getCatalog().listTables()),
-                    systemTable.listColumnNames());
-        }
+        return applySystemRows(
+                context,
+                rows -> MetadataRow.toArrays(
+                        rows.readRows(systemTable, rows.view().getCatalog().listTables()),
+                        systemTable.listColumnNames()));
     }
 }

@@ -174,6 +174,9 @@ final class ShowExecutor {
     }
 
     private RowSet showCreateTable(TableDefinition table) {
+        if (context.findBinlogSnapshot() != null) {
+            checkCurrentColumns(table);
+        }
         context.recordShownTable(table);
         String statement = DefinitionFormatter.formatTable(
                 table,
@@ -181,6 +184,17 @@ final class ShowExecutor {
                 context.getTimeZone(),
                 expression -> PortableExpression.formatVersionedText(expression, table.columns()));
         return createSingleRow(List.of("Table", "Create Table"), table.name(), statement);
+    }
+
+    /** Queries return the current columns, also in a dump's other connections. */
+    private void checkCurrentColumns(TableDefinition table) {
+        TableDefinition current = systemRows.store().getCatalog().findTable(table.database(), table.name());
+        if (current != null && !current.declaredColumns().equals(table.declaredColumns())) {
+            throw new SqlException(
+                    ErrorCode.TABLE_DEFINITION_CHANGED,
+                    "Table definition has changed, please retry transaction: the columns of '%s' differ from those of the snapshot"
+                            .formatted(table.getQualifiedName()));
+        }
     }
 
     private Supplier<RowSet> readBinaryLog() {

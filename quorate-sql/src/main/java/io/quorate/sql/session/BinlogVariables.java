@@ -15,7 +15,8 @@ final class BinlogVariables {
      * Returns null if the variable {@code name} has its default. An account that may not read the log sees GTIDs turned
      * off, because mysqldump otherwise takes a global read lock, which that account may not do either.
      */
-    static @Nullable Object findValue(String name, SqlSession session, ExecutionControl control) {
+    static @Nullable Object findValue(
+            String name, SqlSession session, ExecutionControl control, StatementRunner runner) {
         BinaryLog.Contents log = session.services.binaryLog.findContents().orElse(null);
         if (log == null) {
             return null;
@@ -25,17 +26,22 @@ final class BinlogVariables {
             case "server_uuid" -> Text.of(log.getServerUuid());
             case "binlog_expire_logs_seconds" -> log.getRetention().toSeconds();
             case "log_bin", "gtid_mode", "gtid_executed", "gtid_purged" ->
-                session.options.role().includes(Role.REPLICATION) ? readState(name, log, session, control) : null;
+                session.options.role().includes(Role.REPLICATION)
+                        ? readState(name, log, session, control, runner)
+                        : null;
             default -> null;
         };
     }
 
-    private static Object readState(String name, BinaryLog.Contents log, SqlSession session, ExecutionControl control) {
+    private static Object readState(
+            String name, BinaryLog.Contents log, SqlSession session, ExecutionControl control, StatementRunner runner) {
         return switch (name) {
             case "log_bin" -> 1L;
             case "gtid_mode" -> Text.of("ON");
             default -> {
                 control.requireWorker();
+                // A deposed primary lacks the transactions that its successor has acknowledged.
+                runner.confirmRead();
                 GtidSet gtids = name.equals("gtid_purged")
                         ? log.listPurgedGtids()
                         : log.listExecutedGtids(session.getBinlogIndex());

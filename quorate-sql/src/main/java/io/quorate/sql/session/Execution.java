@@ -102,6 +102,7 @@ final class Execution implements ExecutionContext, StatementContext {
         this.effects = new SessionEffects(
                 session,
                 control,
+                runner,
                 invocation.source() == null ? null : invocation.source().collation());
     }
 
@@ -507,6 +508,14 @@ final class Execution implements ExecutionContext, StatementContext {
     @Override
     public long getBinlogIndex() {
         return session.getBinlogIndex();
+    }
+
+    @Override
+    public @Nullable ReadView findBinlogSnapshot() {
+        return session.options.role().includes(Role.REPLICATION)
+                        && getBinaryLog().findContents().isPresent()
+                ? session.transactions.findConsistentSnapshot()
+                : null;
     }
 
     @Override

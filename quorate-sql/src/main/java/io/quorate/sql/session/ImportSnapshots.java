@@ -10,6 +10,7 @@ import io.quorate.transaction.TransactionManager;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,10 @@ final class ImportSnapshots {
     @Nullable
     Transaction findSnapshot(String database) {
         return snapshotsByDatabase.get(database);
+    }
+
+    Optional<Transaction> findAnySnapshot() {
+        return snapshotsByDatabase.values().stream().findAny();
     }
 
     /** Returns false if {@code database} needs a snapshot, and a new one would have a part of a source transaction. */

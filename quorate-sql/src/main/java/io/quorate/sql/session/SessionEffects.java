@@ -28,6 +28,7 @@ final class SessionEffects implements SessionAccess {
 
     private final SqlSession session;
     private final ExecutionControl control;
+    private final StatementRunner runner;
     private final @Nullable Collation preparedCollation;
     private @Nullable Long assignedInsertId;
     private long skippedRowCount;
@@ -35,7 +36,12 @@ final class SessionEffects implements SessionAccess {
     private boolean releasesNamedLock;
     private boolean stateChangesRefused;
 
-    SessionEffects(SqlSession session, ExecutionControl control, @Nullable Collation preparedCollation) {
+    SessionEffects(
+            SqlSession session,
+            ExecutionControl control,
+            StatementRunner runner,
+            @Nullable Collation preparedCollation) {
+        this.runner = runner;
         this.session = session;
         this.control = control;
         this.preparedCollation = preparedCollation;
@@ -127,7 +133,7 @@ final class SessionEffects implements SessionAccess {
             case "character_set_database" ->
                 Text.of(getDatabaseCollation().getCharacterSet().getSqlName());
             default -> {
-                Object value = BinlogVariables.findValue(name, session, control);
+                Object value = BinlogVariables.findValue(name, session, control, runner);
                 yield value != null
                         ? value
                         : (global ? SessionSettings.DEFAULTS : session.state.getSettings()).getValue(name);

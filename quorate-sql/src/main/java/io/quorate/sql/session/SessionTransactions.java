@@ -12,6 +12,7 @@ import io.quorate.language.runtime.Suspension;
 import io.quorate.language.syntax.Statement;
 import io.quorate.schema.DatabaseDefinition;
 import io.quorate.schema.value.Text;
+import io.quorate.store.ReadView;
 import io.quorate.store.Store;
 import io.quorate.store.payload.SessionResult;
 import io.quorate.transaction.LockOwner;
@@ -199,10 +200,17 @@ final class SessionTransactions {
     OptionalLong findConsistentSnapshotIndex() {
         OptionalLong importIndex =
                 importSnapshots.findCommonIndex(locks.holdsGlobalLock() ? listDatabaseNames() : Stream.empty());
+        ReadView snapshot = findConsistentSnapshot();
+        return importIndex.isEmpty() && snapshot != null ? OptionalLong.of(snapshot.getAppliedIndex()) : importIndex;
+    }
+
+    /** Returns the snapshot at {@link #findConsistentSnapshotIndex}, or null unless the session has asked for a consistent one. */
+    @Nullable
+    ReadView findConsistentSnapshot() {
         Transaction consistent = consistentTransaction != null ? consistentTransaction : locks.getSnapshot();
-        return importIndex.isEmpty() && consistent != null && consistent.hasSnapshot()
-                ? OptionalLong.of(consistent.openSnapshot().getAppliedIndex())
-                : importIndex;
+        return consistent != null && consistent.hasSnapshot()
+                ? importSnapshots.findAnySnapshot().orElse(consistent).openSnapshot()
+                : null;
     }
 
     /** Takes the snapshot of an open transaction after a confirmed read of the data dictionary. */

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param waitReason why it makes no progress at present
  * @param progress the finished fraction of the current state, to which {@code etaSeconds} refers too
  * @param position the GTID set of the source's transactions that are applied
- * @param completionGtids the group's own GTID set at the completion, from which the former source can replicate
+ * @param completionGtids the group's own GTIDs at the completion that the former source lacks. With them, it can replicate
  */
 public record ImportStatus(
         String id,

@@ -1,0 +1,46 @@
+package io.quorate.importer.source;
+
+import static io.quorate.schema.SqlQuoting.quoteString;
+
+import java.util.List;
+import java.util.UUID;
+
+/** Detects that the source of an import is a replica of the target group, as after the way back from an earlier import. */
+public final class ReverseReplication {
+    private ReverseReplication() {}
+
+    /**
+     * Throws {@link ImportException} if a channel of the source, running or not, would repeat the group's changes of
+     * {@code database}. Only a filter from the startup options counts, because a restart removes any other.
+     *
+     * @param groupSources the GTID sources of the group and its ancestors
+     */
+    public static void checkAbsent(SourceConnection connection, String database, List<UUID> groupSources) {
+        for (List<String> channel : connection.queryRows(
+                "SELECT CHANNEL_NAME, SOURCE_UUID FROM performance_schema.replication_connection_status")) {
+            if (groupSources.stream().anyMatch(source -> source.toString().equals(channel.get(1)))
+                    && !excludesDatabase(connection, channel.getFirst(), database)) {
+                throw new ImportException(
+                        "the source replicates from this group, so dropping database %s in the group, or cancelling its import, would drop it on the source too; first run STOP REPLICA FOR CHANNEL %2$s; RESET REPLICA ALL FOR CHANNEL %2$s there"
+                                .formatted(database, quoteString(channel.getFirst())));
+            }
+        }
+    }
+
+    private static boolean excludesDatabase(SourceConnection connection, String channelName, String database) {
+        List<String> patterns = connection.queryRows("""
+                SELECT FILTER_RULE FROM performance_schema.replication_applier_filters
+                WHERE CHANNEL_NAME = %s AND FILTER_NAME = 'REPLICATE_WILD_DO_TABLE' AND CONFIGURED_BY LIKE 'STARTUP%%'
+                """.formatted(quoteString(channelName))).stream()
+                .flatMap(row -> List.of(row.getFirst().split(",", -1)).stream())
+                .toList();
+        return !patterns.isEmpty()
+                && patterns.stream()
+                        .allMatch(pattern -> pattern.contains(".")
+                                && connection
+                                        .queryRows(
+                                                "SELECT 1 FROM DUAL WHERE LOWER(%s) LIKE LOWER(SUBSTRING_INDEX(%s, '.', 1))"
+                                                        .formatted(quoteString(database), quoteString(pattern)))
+                                        .isEmpty());
+    }
+}
