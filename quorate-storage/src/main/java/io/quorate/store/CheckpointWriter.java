@@ -7,7 +7,6 @@ import io.quorate.store.payload.StoreException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
-import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -18,7 +17,7 @@ import org.rocksdb.RocksDBException;
 final class CheckpointWriter {
     private CheckpointWriter() {}
 
-    /** Durably creates {@code target} with a state that has every batch that was written before this call. */
+    /** Durably creates {@code target}, on the mount of the database, with a state that has every batch that was written before this call. */
     static StoreCheckpoint createCheckpoint(Database database, Path target) {
         RocksDB rocksDb = database.getRocksDb();
         Path staging = target.resolveSibling(target.getFileName() + ".tmp");
@@ -56,22 +55,11 @@ final class CheckpointWriter {
         for (String path : files.files) {
             String name = path.substring(path.lastIndexOf('/') + 1);
             if (name.endsWith(".sst")) {
-                linkOrCopyFile(source.resolve(name), target.resolve(name));
+                Files.createLink(target.resolve(name), source.resolve(name));
             } else if (name.startsWith("MANIFEST-")) {
                 truncateAndSync(Files.copy(source.resolve(name), target.resolve(name)), files.manifestFileSize);
                 truncateAndSync(Files.writeString(target.resolve("CURRENT"), name + "\n"), Long.MAX_VALUE);
             }
-        }
-    }
-
-    private static void linkOrCopyFile(Path source, Path target) throws IOException {
-        try {
-            Files.createLink(target, source);
-        } catch (FileSystemException e) {
-            if (Directories.isSameMount(requireNonNull(source.getParent()), requireNonNull(target.getParent()))) {
-                throw e;
-            }
-            truncateAndSync(Files.copy(source, target), Long.MAX_VALUE);
         }
     }
 

@@ -13,6 +13,7 @@ import io.quorate.cluster.security.AdminTokens;
 import io.quorate.cluster.security.Credentials;
 import io.quorate.cluster.security.TokenRotation;
 import java.io.IOException;
+import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -77,7 +78,7 @@ public final class CredentialsCommand {
 
         private void requireNoOtherFiles(Path target, List<Path> files) throws IOException {
             if (Files.exists(target)) {
-                try (Stream<Path> existing = Files.walk(target)) {
+                try (Stream<Path> existing = Files.walk(target, FileVisitOption.FOLLOW_LINKS)) {
                     existing.filter(file -> Files.isRegularFile(file) && !files.contains(target.relativize(file)))
                             .findFirst()
                             .ifPresent(file -> {

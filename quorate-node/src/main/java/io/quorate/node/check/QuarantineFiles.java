@@ -17,7 +17,6 @@ import tools.jackson.core.JacksonException;
 /** The marker that keeps a node quarantined across restarts, and the copies of the tables that repairs replaced. */
 record QuarantineFiles(Path dataDirectory) {
     private static final int FORMAT_VERSION = 1;
-    private static final String COPY_PREFIX = "tables-";
     private static final int MAX_COPY_COUNT = 2;
 
     /** {@code differenceIndex} is that of {@link RepairArbiter.Request}. */
@@ -58,24 +57,26 @@ record QuarantineFiles(Path dataDirectory) {
 
     /** Hard-links the tables into {@code quarantine/}, once for each marker. */
     void preserveTables(Store store, Marker marker) {
+        Path directory = new DataDirectory(dataDirectory).getTablesQuarantineDirectory();
         try {
-            Path directory = Files.createDirectories(dataDirectory.resolve("quarantine"));
-            Path copy = directory.resolve(COPY_PREFIX + marker.createdAtMillis());
+            Files.createDirectories(directory);
+            Path copy = directory.resolve(DataDirectory.REPAIR_COPY_PREFIX + marker.createdAtMillis());
             if (Files.exists(copy)) {
                 return;
             }
-            Path incompleteCopy = directory.resolve("incomplete");
+            Path incompleteCopy = directory.resolve(DataDirectory.INCOMPLETE_COPY_NAME);
             Directories.deleteRecursively(incompleteCopy);
             Files.move(store.createCheckpoint(incompleteCopy).directory(), copy);
             Directories.syncDirectory(directory);
-            Directories.syncDirectory(dataDirectory);
+            Directories.syncDirectory(directory.resolve(".."));
             Directories.listChildren(directory).stream()
-                    .filter(path -> path.toFile().getName().startsWith(COPY_PREFIX) && !path.equals(copy))
+                    .filter(path ->
+                            path.toFile().getName().startsWith(DataDirectory.REPAIR_COPY_PREFIX) && !path.equals(copy))
                     .sorted(Comparator.reverseOrder())
                     .skip(MAX_COPY_COUNT - 1)
                     .forEach(Directories::deleteRecursively);
         } catch (IOException | StoreException e) {
-            throw OperationException.ofFailure("cannot copy the tables to " + dataDirectory.resolve("quarantine"), e);
+            throw OperationException.ofFailure("cannot copy the tables to " + directory, e);
         }
     }
 

@@ -20,13 +20,28 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The layout of a node's durable state; docs/internals/formats.md lists its parts. If {@code log/} or {@code tables/} is on
- * another mount, it has its own {@code quarantine/}, and the latter also holds {@code snapshot-incoming/}.
+ * another mount, it has its own {@code quarantine/}, and the latter also holds the work directories.
  */
 public record DataDirectory(Path root) {
     private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
     private static final String QUARANTINE_NAME = "quarantine";
     static final String DAMAGED_TABLES_NAME = "tables.damaged";
     private static final Pattern COPY_WITHOUT_LOG = Pattern.compile("tables|tables\\.[0-9a-f-]{36}|storage-id-.*");
+
+    private static final String MIGRATIONS_NAME = "migrations";
+    private static final String INCOMING_SNAPSHOT_NAME = "snapshot-incoming";
+    private static final String OUTGOING_SNAPSHOT_NAME = "snapshot-outgoing";
+    private static final String ARCHIVE_NAME = "archive-outgoing";
+
+    /** The directories whose files are hard links to table files, or become table files by a rename. */
+    private static final List<String> WORK_DIRECTORY_NAMES =
+            List.of(MIGRATIONS_NAME, INCOMING_SNAPSHOT_NAME, OUTGOING_SNAPSHOT_NAME, ARCHIVE_NAME);
+
+    /** Starts the name of a copy of the tables that a repair has replaced. */
+    public static final String REPAIR_COPY_PREFIX = "tables-";
+
+    /** The name of such a copy while it is written. */
+    public static final String INCOMPLETE_COPY_NAME = "incomplete";
 
     public Path getLogDirectory() {
         return root.resolve("log");
@@ -45,14 +60,14 @@ public record DataDirectory(Path root) {
     }
 
     public Path getMigrationDirectory() {
-        return root.resolve("migrations");
+        return getTablesFileSystemRoot().resolve(MIGRATIONS_NAME);
     }
 
     public Path getIncomingSnapshotDirectory() {
-        return getTablesFileSystemRoot().resolve("snapshot-incoming");
+        return getTablesFileSystemRoot().resolve(INCOMING_SNAPSHOT_NAME);
     }
 
-    /** A snapshot is installed with a rename, which cannot cross mounts. */
+    /** Neither a hard link nor a rename can cross mounts. */
     private Path getTablesFileSystemRoot() {
         Path tables = getTablesDirectory();
         try {
@@ -63,11 +78,37 @@ public record DataDirectory(Path root) {
     }
 
     public Path getOutgoingSnapshotDirectory() {
-        return root.resolve("snapshot-outgoing");
+        return getTablesFileSystemRoot().resolve(OUTGOING_SNAPSHOT_NAME);
     }
 
     public Path getArchiveDirectory() {
-        return getTablesFileSystemRoot().resolve("archive-outgoing");
+        return getTablesFileSystemRoot().resolve(ARCHIVE_NAME);
+    }
+
+    /** Returns the {@code quarantine/} into which table files can be linked. */
+    public Path getTablesQuarantineDirectory() {
+        return getTablesFileSystemRoot().resolve(QUARANTINE_NAME);
+    }
+
+    /** Deletes the work directories that remain from a time when the tables were on another mount. */
+    void deleteMisplacedWorkDirectories() {
+        Path otherRoot = getTablesFileSystemRoot().equals(root) ? getTablesDirectory() : root;
+        if (Files.isDirectory(otherRoot)) {
+            WORK_DIRECTORY_NAMES.forEach(name -> Directories.deleteRecursively(otherRoot.resolve(name)));
+        }
+    }
+
+    /** Lists the files of the current tables, without their quarantined copies and their links in work directories. */
+    List<Path> listTableFiles() throws IOException {
+        List<Path> files = new ArrayList<>();
+        for (Path child : listContent(getTablesDirectory())) {
+            if (WORK_DIRECTORY_NAMES.stream().noneMatch(child::endsWith)) {
+                Directories.listRecursively(child).stream()
+                        .filter(Files::isRegularFile)
+                        .forEach(files::add);
+            }
+        }
+        return files;
     }
 
     public Path getWarmUpDirectory() {
@@ -131,6 +172,15 @@ public record DataDirectory(Path root) {
                 && COPY_WITHOUT_LOG.matcher(path.toFile().getName()).matches();
     }
 
+    /** The first copy on the tables' own volume is {@code quarantine/} itself, which also holds the later ones. */
+    private static boolean isOtherCopy(Path path) {
+        String name = path.toFile().getName();
+        return isCopyWithoutLog(path)
+                || name.equals(DAMAGED_TABLES_NAME)
+                || name.startsWith(REPAIR_COPY_PREFIX)
+                || name.startsWith(INCOMPLETE_COPY_NAME);
+    }
+
     /** Copies the markers of damage into the tables, because a run with other tables deletes them. */
     void attachMarkers() throws IOException {
         for (Path marker : List.of(getDamageMarker(), getQuarantineMarker())) {
@@ -156,7 +206,7 @@ public record DataDirectory(Path root) {
             Path marker = root.resolve(path.getFileName());
             if (markers.contains(marker)) {
                 Files.move(path, marker, StandardCopyOption.REPLACE_EXISTING);
-            } else if (!path.equals(lastFile) && !isCopyWithoutLog(path) && !path.endsWith(DAMAGED_TABLES_NAME)) {
+            } else if (!path.equals(lastFile) && !isOtherCopy(path)) {
                 Files.move(path, tables.resolve(path.getFileName()));
             }
         }

@@ -49,6 +49,7 @@ public final class NodeStorage implements AutoCloseable {
         StorageIdFiles idFiles = new StorageIdFiles(directory);
         idFiles.checkOwners(owner);
         lockFile = directory.acquireLock();
+        directory.deleteMisplacedWorkDirectories();
         Path witnessPath = DiskWitness.preparePath(witnessDirectory);
         boolean small = profile == MemoryProfile.SMALL;
         LogFiles.Location location = new LogFiles.Location(
@@ -82,12 +83,12 @@ public final class NodeStorage implements AutoCloseable {
         long appliedIndex = intactStore == null ? 0 : intactStore.getAppliedIndex();
         logFiles = new LogFiles(location, appliedIndex == 0 ? OptionalLong.empty() : OptionalLong.of(appliedIndex));
         if (intactStore == null) {
+            Directories.deleteRecursively(directory.getOutgoingSnapshotDirectory());
             if (hasForeignTables) {
                 idFiles.quarantineForeignTables();
             } else {
                 directory.quarantineUnderName(directory.getTablesDirectory(), DataDirectory.DAMAGED_TABLES_NAME);
             }
-            Directories.deleteRecursively(directory.getOutgoingSnapshotDirectory());
             Files.deleteIfExists(directory.getDamageMarker());
             store = Store.open(directory.getTablesDirectory(), storeOptions);
         } else {
@@ -153,16 +154,13 @@ public final class NodeStorage implements AutoCloseable {
                 return Store.open(directory.getTablesDirectory(), options);
             } catch (StoreException e) {
                 // A read error is damage only if it persists in one sector. Any other may be transient.
-                if (!e.isDamage()
-                        || (e.isReadError() && ReadErrorProbe.isDiskFailing(directory.getTablesDirectory()))) {
+                if (!e.isDamage() || (e.isReadError() && ReadErrorProbe.isDiskFailing(directory))) {
                     throw e;
                 }
                 if (e.isReadError() && attempt < OPEN_ATTEMPT_COUNT) {
                     continue;
                 }
-                if (e.isReadError()
-                        && !ReadErrorProbe.hasUnreadableSector(
-                                directory.getTablesDirectory(), String.valueOf(e.getMessage()))) {
+                if (e.isReadError() && !ReadErrorProbe.hasUnreadableSector(directory, String.valueOf(e.getMessage()))) {
                     throw e;
                 }
                 LOG.error("the tables are damaged and will be rebuilt: {}", e.getMessage());

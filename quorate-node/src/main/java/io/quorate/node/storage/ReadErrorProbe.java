@@ -1,13 +1,11 @@
 package io.quorate.node.storage;
 
-import io.quorate.platform.Directories;
 import io.quorate.platform.FileAccess;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 
 /** Tells an unreadable sector from read errors that may stop. Its reads bypass the page cache if possible. */
 final class ReadErrorProbe {
@@ -16,17 +14,17 @@ final class ReadErrorProbe {
 
     private ReadErrorProbe() {}
 
-    /** Returns whether the first block of more than one file in {@code directory} is unreadable. */
-    static boolean isDiskFailing(Path directory) throws IOException {
-        return listFiles(directory).stream()
+    /** Returns whether the first block of more than one table file in {@code directory} is unreadable. */
+    static boolean isDiskFailing(DataDirectory directory) throws IOException {
+        return directory.listTableFiles().stream()
                         .filter(file -> !tryRead(file, 0, 1))
                         .count()
                 > 1;
     }
 
     /** Returns whether a file that {@code errorMessage} names has a chunk that fails every read, on a working disk. */
-    static boolean hasUnreadableSector(Path directory, String errorMessage) throws IOException {
-        for (Path file : listFiles(directory)) {
+    static boolean hasUnreadableSector(DataDirectory directory, String errorMessage) throws IOException {
+        for (Path file : directory.listTableFiles()) {
             long byteCount = errorMessage.contains("/" + file.getFileName()) ? Files.size(file) : 0;
             for (long offset = 0; offset < byteCount; offset += CHUNK_BYTES) {
                 if (isChunkUnreadable(directory, file, offset)) {
@@ -37,19 +35,13 @@ final class ReadErrorProbe {
         return false;
     }
 
-    private static boolean isChunkUnreadable(Path directory, Path file, long offset) throws IOException {
+    private static boolean isChunkUnreadable(DataDirectory directory, Path file, long offset) throws IOException {
         for (int attempt = 0; attempt < READ_ATTEMPT_COUNT; attempt++) {
             if (tryRead(file, offset, CHUNK_BYTES) || isDiskFailing(directory)) {
                 return false;
             }
         }
         return true;
-    }
-
-    private static List<Path> listFiles(Path directory) throws IOException {
-        return Directories.listRecursively(directory).stream()
-                .filter(Files::isRegularFile)
-                .toList();
     }
 
     private static boolean tryRead(Path file, long offset, int byteCount) {

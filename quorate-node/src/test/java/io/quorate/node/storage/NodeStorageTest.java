@@ -82,6 +82,44 @@ class NodeStorageTest {
     }
 
     @Test
+    void linksTableFilesIntoEveryWorkDirectory() throws IOException {
+        Files.createSymbolicLink(root.resolve("tables"), otherDisk);
+        Path misplacedFile = Files.createFile(
+                Files.createDirectory(root.resolve("migrations")).resolve("file"));
+        DataDirectory directory = new DataDirectory(root);
+
+        try (NodeStorage storage = openStorage()) {
+            for (Path parent : List.of(
+                    directory.getMigrationDirectory(),
+                    directory.getOutgoingSnapshotDirectory(),
+                    directory.getArchiveDirectory(),
+                    directory.getTablesQuarantineDirectory())) {
+                Path checkpoint = Files.createDirectory(parent).resolve("checkpoint");
+                storage.getStore().createCheckpoint(checkpoint);
+                assertThat(Files.getFileStore(checkpoint)).isEqualTo(Files.getFileStore(otherDisk));
+            }
+        }
+
+        assertThat(misplacedFile).doesNotExist();
+        assertThat(directory.listTableFiles())
+                .anyMatch(file -> file.endsWith("generation-1/CURRENT"))
+                .noneMatch(file -> file.toString().contains("checkpoint"));
+    }
+
+    @Test
+    void keepsCopyOfRepairInQuarantineWhenTheLogReturns() throws IOException {
+        Files.createSymbolicLink(root.resolve("tables"), otherDisk);
+        createTables(root);
+        swapLogs();
+        openStorage().close();
+        Path repairCopy = Files.createDirectory(otherDisk.resolve("quarantine/tables-1"));
+        swapLogs();
+
+        assertThat(readAppliedIndex()).isEqualTo(1);
+        assertThat(repairCopy).isDirectory();
+    }
+
+    @Test
     void keepsTheTablesIfTheTargetOfTheLogLinkIsMissing() throws IOException {
         Path tableFile =
                 Files.createFile(Files.createDirectory(root.resolve("tables")).resolve("file"));
