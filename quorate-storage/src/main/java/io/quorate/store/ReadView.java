@@ -1,6 +1,7 @@
 package io.quorate.store;
 
 import io.quorate.platform.BlockReader;
+import io.quorate.schema.Column;
 import io.quorate.schema.RowValidation;
 import io.quorate.schema.TableChange;
 import io.quorate.schema.TableDefinition;
@@ -9,8 +10,10 @@ import io.quorate.store.entry.KeyRange;
 import io.quorate.store.payload.PayloadHeader;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Snapshot;
@@ -80,10 +83,38 @@ public final class ReadView implements AutoCloseable {
             return false;
         }
         return (stored != null && impliesValidRows(stored, table))
-                || (version.completeTargets.stream().anyMatch(target -> impliesValidRows(target, table))
+                || (version.completeTargets.stream()
+                                .filter(target -> target.id() == table.id())
+                                .map(target -> stored == null ? target : describeRows(target, stored, table))
+                                .anyMatch(target -> target != null && impliesValidRows(target, table))
                         && version.pendingChecks.stream()
                                 .filter(check -> check.target().id() == table.id())
                                 .allMatch(this::runCheckOnce));
+    }
+
+    /**
+     * Returns the layout that a build with {@code target} guarantees for the columns of {@code table}, or null if a column
+     * id means different columns in the two, as it can after a rollback.
+     */
+    private static @Nullable TableDefinition describeRows(
+            TableDefinition target, TableDefinition stored, TableDefinition table) {
+        boolean keepsRows =
+                target.primaryKey().keyspaceId() == stored.primaryKey().keyspaceId();
+        List<Column> columns = new ArrayList<>(target.columns());
+        for (Column column : table.columns()) {
+            Column built = target.findColumnById(column.id()).orElse(null);
+            Column current = stored.findColumnById(column.id()).orElse(null);
+            if (built == null && current != null) {
+                // It has overtaken the build, which keeps its values without checking them.
+                columns.add(current);
+            } else if (built != null
+                    && current == null
+                    && keepsRows
+                    && !Objects.deepEquals(built.initialValue(), column.initialValue())) {
+                return null;
+            }
+        }
+        return target.withColumns(columns);
     }
 
     private static boolean impliesValidRows(TableDefinition earlier, TableDefinition later) {

@@ -17,6 +17,8 @@ import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 
 /** Runs each kind of change on real processes, with writes before and after a failover and the cut-over. */
@@ -175,6 +177,34 @@ class MigrationChangeIT {
         table.executeOnBothTables("UPDATE items SET color = id, size = id WHERE id % 3 = 0");
         table.runControl("complete", "--wait").assertExitCode(0);
         table.assertEqualsExpected();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            FORCE                 | complete | NULL | MODIFY priority INT NOT NULL DEFAULT 5
+            FORCE                 | complete | 300  | MODIFY priority TINYINT DEFAULT 5
+            ADD KEY (price, code) | complete | NULL | MODIFY priority INT NOT NULL DEFAULT 5
+            ADD CHECK (id > -9)   | cancel   | NULL | MODIFY priority INT NOT NULL DEFAULT 5
+            """)
+    void abortsASnapshotWithAValueOfAnOvertakingColumnThatALaterValidationForbids(
+            String change, String control, String value, String validation) throws SQLException {
+        MigratingTable table = new MigratingTable(CLUSTER);
+        table.startMigration(change, "--postpone-cut-over");
+        table.waitUntilAllNodesAreReady();
+        table.executeSql("ALTER TABLE items ADD priority INT DEFAULT 5");
+        table.executeSql("UPDATE items SET priority = " + value + " WHERE id = 1");
+        try (Connection reader = table.connectToPrimary()) {
+            String query = "SELECT id FROM items WHERE priority <=> " + value;
+            SqlAssertions.executeSql(reader, "BEGIN");
+            assertThat(SqlAssertions.queryColumn(reader, query)).containsExactly("1");
+
+            table.runControl(control).assertExitCode(0);
+            table.waitForState(control.equals("cancel") ? State.ROLLED_BACK : State.COMPLETED);
+            table.executeSql("UPDATE items SET priority = 5 WHERE id = 1");
+            table.executeSql("ALTER TABLE items " + validation);
+
+            SqlAssertions.assertSqlError(1213, () -> SqlAssertions.queryColumn(reader, query));
+        }
     }
 
     @Test

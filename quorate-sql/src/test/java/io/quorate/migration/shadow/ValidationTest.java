@@ -207,6 +207,23 @@ class ValidationTest {
         }
     }
 
+    @Test
+    void doesNotTrustACancelledValidationForAColumnThatReusesItsColumnId() {
+        Stage.Running stage = startMigration("ADD d INT NOT NULL DEFAULT 1, MODIFY c INT", false);
+        waitUntilReady(stage);
+        writeRow(null, new Object[] {1L, 1L});
+        try (ReadView view = node.getStore().openReadView()) {
+            commitEntry(new MigrationEntry.Rollback(
+                    id, node.getMigration(id).attempt(), Instant.EPOCH, ErrorCode.QUERY_INTERRUPTED, "cancelled"));
+            submitMigration("ADD e INT", false);
+            writeRow(new Object[] {1L, 1L, null}, null);
+
+            cutOver(startMigration("MODIFY e INT NOT NULL", false));
+
+            assertThat(view.hasValidRows(getTable())).isFalse();
+        }
+    }
+
     private static TableDefinition parseTable(String columns) {
         return ((CreateTable) DdlParser.parseStatement(
                         "CREATE TABLE t (id INT PRIMARY KEY, " + columns + ")", TestNode.DATABASE))
