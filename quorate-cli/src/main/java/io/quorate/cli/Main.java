@@ -32,6 +32,9 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.RunLast;
 import picocli.CommandLine.ScopeType;
 
 /** The entry point of every command and process. */
@@ -106,8 +109,22 @@ public final class Main implements IVersionProvider {
                 .setExpandAtFiles(false)
                 .setUsageHelpWidth(110)
                 .setUsageHelpLongOptionsMaxWidth(32)
+                .setExecutionStrategy(Main::runCommand)
                 .setParameterExceptionHandler(errorReporter)
                 .setExecutionExceptionHandler(errorReporter);
+    }
+
+    /** The JVM replaces the bytes of an argument that it cannot decode, and no command may store the result. */
+    private static int runCommand(ParseResult parsed) {
+        for (String argument : parsed.originalArgs()) {
+            if (argument.contains("\uFFFD")) {
+                throw new ParameterException(
+                        parsed.asCommandLineList().getLast(),
+                        "the argument '%s' is not valid %s; convert it, or set LC_ALL to a locale of its encoding"
+                                .formatted(argument, System.getProperty("native.encoding")));
+            }
+        }
+        return new RunLast().execute(parsed);
     }
 
     @Override

@@ -8,6 +8,7 @@ import io.quorate.cluster.GroupConfig;
 import io.quorate.cluster.LocalPaths;
 import io.quorate.cluster.admin.archive.ArchiveAccess;
 import io.quorate.node.archive.storage.ObjectStore;
+import io.quorate.platform.TextFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -157,7 +158,7 @@ final class ArchiveSecrets {
 
     private static String readFile(Path file, String description) {
         try {
-            return Files.readString(file);
+            return TextFiles.readText(file);
         } catch (IOException e) {
             throw OperationException.ofFailure("cannot read " + description, e);
         }

@@ -5,8 +5,8 @@ import static java.util.stream.Collectors.joining;
 import io.quorate.base.OperationException;
 import io.quorate.cluster.Address;
 import io.quorate.cluster.admin.importer.SourceOptions;
+import io.quorate.platform.TextFiles;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -78,11 +78,7 @@ final class SourceOptionFile {
     /** An error names only the number of a line, which can hold the password. */
     private static Map<String, String> parseOptions(Path file) {
         Map<String, String> options = new HashMap<>();
-        List<String> lines = readFile(file)
-                .replaceFirst("^\\uFEFF", "")
-                .lines()
-                .map(String::strip)
-                .toList();
+        List<String> lines = readFile(file).lines().map(String::strip).toList();
         boolean isSelected = false;
         for (int index = 0; index < lines.size(); index++) {
             String line = lines.get(index);
@@ -130,7 +126,7 @@ final class SourceOptionFile {
 
     private static String readFile(Path file) {
         try {
-            return Files.readString(file);
+            return TextFiles.readText(file);
         } catch (IOException e) {
             throw OperationException.ofInvalidInput("cannot read " + file + ": " + OperationException.describeCause(e));
         }

@@ -3,9 +3,9 @@ package io.quorate.cli.schema;
 import io.quorate.base.OperationException;
 import io.quorate.cli.common.BaseCommand;
 import io.quorate.cli.common.TextTable;
+import io.quorate.platform.TextFiles;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -21,7 +21,7 @@ final class SchemaCheckCommand extends BaseCommand implements Callable<Integer> 
     @Override
     public Integer call() {
         DumpChecker.Report report;
-        try (InputStream input = Files.newInputStream(file)) {
+        try (InputStream input = TextFiles.openText(file)) {
             report = DumpChecker.checkDump(input);
         } catch (IOException e) {
             throw OperationException.ofFailure("cannot read " + file, e);

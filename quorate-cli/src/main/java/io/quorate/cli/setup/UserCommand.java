@@ -1,7 +1,5 @@
 package io.quorate.cli.setup;
 
-import static java.util.Objects.requireNonNullElse;
-
 import io.quorate.base.OperationException;
 import io.quorate.cli.common.ClusterCommand;
 import io.quorate.cli.common.GroupResults;
@@ -12,9 +10,8 @@ import io.quorate.cluster.admin.Empty;
 import io.quorate.cluster.admin.Endpoint;
 import io.quorate.cluster.security.ClientOptionFile;
 import io.quorate.cluster.security.Credentials;
-import java.io.BufferedReader;
+import io.quorate.platform.TextFiles;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -92,8 +89,8 @@ public final class UserCommand {
 
         private static String readPassword(Path file) {
             String password;
-            try (BufferedReader reader = Files.newBufferedReader(file)) {
-                password = requireNonNullElse(reader.readLine(), "");
+            try {
+                password = TextFiles.readText(file).lines().findFirst().orElse("");
             } catch (IOException e) {
                 throw OperationException.ofInvalidInput(
                         "cannot read --password-file: " + OperationException.describeCause(e));

@@ -5,6 +5,7 @@ import io.quorate.base.OperationException;
 import io.quorate.cluster.ClusterConfig;
 import io.quorate.cluster.CoordinatorConfig;
 import io.quorate.cluster.ProcessConfig;
+import io.quorate.platform.TextFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -145,7 +146,7 @@ public record Credentials(Path directory, UUID clusterId, AdminTokens adminToken
 
     static String readValue(Path file) {
         try {
-            String value = Files.readString(file).strip();
+            String value = TextFiles.readText(file).strip();
             if (value.isEmpty()) {
                 throw OperationException.ofFailure(
                         "credentials file " + file + " is empty; copy it again from the host that ran 'quorate init'");
