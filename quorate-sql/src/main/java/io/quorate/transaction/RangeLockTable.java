@@ -17,6 +17,7 @@ import java.util.function.BiConsumer;
  */
 final class RangeLockTable {
     private final Map<Long, IntervalTree> indexes = new HashMap<>();
+    private final List<WriteWatch> watches = new ArrayList<>();
     private volatile boolean empty = true;
 
     boolean isEmpty() {
@@ -33,8 +34,18 @@ final class RangeLockTable {
         index.removeRange(range);
         if (index.isEmpty()) {
             indexes.remove(range.keyspaceId);
-            empty = indexes.isEmpty();
+            empty = indexes.isEmpty() && watches.isEmpty();
         }
+    }
+
+    synchronized void addWatch(WriteWatch watch) {
+        watches.add(watch);
+        empty = false;
+    }
+
+    synchronized void removeWatch(WriteWatch watch) {
+        watches.remove(watch);
+        empty = indexes.isEmpty() && watches.isEmpty();
     }
 
     /** Returns whether the owner of {@code part} has locked it in another scan than {@code scan}. */
@@ -66,13 +77,17 @@ final class RangeLockTable {
         return true;
     }
 
-    /** Shows a change of a row to the scans in progress, unless its new version is in a locked range. */
-    synchronized boolean tryPublishWrite(Transaction writer, RowKeys before, RowKeys after) {
+    /** Shows a change of a row to the scans and watches, unless its new {@code image} is in a locked range. */
+    synchronized boolean tryPublishWrite(Transaction writer, RowKeys before, byte[] image) {
+        RowKeys after = new RowKeys(before.table, image);
         if (!tryPassRanges(writer, after, true)) {
             return false;
         }
         forEachRange(writer, before, RangeLock::addContendedKey);
         forEachRange(writer, after, RangeLock::addContendedKey);
+        for (WriteWatch watch : watches) {
+            watch.recordWrite(writer, after.table, image);
+        }
         return true;
     }
 

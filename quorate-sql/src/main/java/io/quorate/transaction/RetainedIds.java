@@ -9,7 +9,12 @@ import java.util.List;
  * a disk read, so returning them to the counter would leave gaps, and change the keys that were read.
  */
 public final class RetainedIds {
-    private record Entry(AutoIncrementCounter counter, long layoutVersion, int count, Reservation reservation) {}
+    private record Entry(
+            AutoIncrementCounter counter,
+            long layoutVersion,
+            long writeLockCount,
+            int count,
+            Reservation reservation) {}
 
     private final List<Entry> entries = new ArrayList<>();
 
@@ -20,14 +25,18 @@ public final class RetainedIds {
     public Reservation reserveValues(TableWrites writes, int count, AutoIncrementSequence sequence, long minValue) {
         AutoIncrementCounter counter = writes.getAutoIncrementCounter();
         long layoutVersion = writes.getTable().getVersion();
+        // The holder of a WRITE lock may take any id above the table's highest, also in an index that is not unique.
+        long writeLockCount = writes.getLocker().transaction.getGate().getWriteLockCount();
         Entry next = usedCount < entries.size() ? entries.get(usedCount) : null;
         if (next == null
                 || !next.counter().equals(counter)
                 || next.layoutVersion() != layoutVersion
+                || next.writeLockCount() != writeLockCount
                 || next.count() != count
                 || Long.compareUnsigned(next.reservation().firstValue(), minValue) < 0) {
             cancelUnusedReservations();
-            entries.add(new Entry(counter, layoutVersion, count, counter.reserveValues(count, sequence)));
+            entries.add(
+                    new Entry(counter, layoutVersion, writeLockCount, count, counter.reserveValues(count, sequence)));
         }
         return entries.get(usedCount++).reservation();
     }

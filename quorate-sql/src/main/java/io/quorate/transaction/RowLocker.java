@@ -14,8 +14,10 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * key.
  */
 public final class RowLocker {
+    /** A point in a statement, for {@link #releaseOtherRows}. */
+    public record Mark(int lockPosition, int scanCount) {}
+
     /** The cost of a point read in units of one scanned row. */
     public static final int LOOKUP_WORK = 4;
 
@@ -35,6 +40,7 @@ public final class RowLocker {
     final ExecutionControl control;
     private final TableWrites writes;
     private final Duration timeout;
+    private int scanCount;
 
     RowLocker(
             Transaction transaction,
@@ -55,6 +61,39 @@ public final class RowLocker {
         return transaction;
     }
 
+    /** Precedes each read of the table whose locks the statement keeps. */
+    public void recordScan() {
+        scanCount++;
+    }
+
+    public Mark createMark() {
+        return new Mark(transaction.getLocks().getLockPosition(), scanCount);
+    }
+
+    /**
+     * Releases the locks that a scan has taken in this table since {@code mark}, except those of {@code rows}. It keeps all
+     * if a subquery has read the table meanwhile, because the subquery can rely on any of them.
+     */
+    public void releaseOtherRows(Mark mark, List<LockedRow> rows) {
+        if (mark.scanCount() != scanCount) {
+            return;
+        }
+        Set<KeyLock> retained =
+                rows.stream().map(row -> requireNonNull(row.lock)).collect(Collectors.toSet());
+        transaction
+                .getLocks()
+                .releaseLocksAfter(
+                        mark.lockPosition(),
+                        lock -> retained.contains(lock) || !table.hasKeyspace(lock.key.keyspaceId()));
+    }
+
+    /** Collects the rows that other transactions write in the table, until the statement ends. */
+    public WriteWatch watchWrites() {
+        WriteWatch watch = new WriteWatch(transaction, table, ranges);
+        transaction.getLocks().addWatch(watch);
+        return watch;
+    }
+
     /** Locks a primary key, and returns its row unless there is none or it is skipped. */
     public @Nullable LockedRow lockRow(byte[] primaryKey, Locking mode) {
         KeyLock lock = lockPrimaryKey(primaryKey, mode);
@@ -72,6 +111,7 @@ public final class RowLocker {
         if (indexNumber == TableLayout.PRIMARY) {
             return lockRow(key, mode);
         }
+        writes.recordUniqueLookup(table.getIndex(indexNumber));
         int lockPosition = transaction.getLocks().getLockPosition();
         while (true) {
             KeyLock keyLock = lockKey(indexNumber, key, LockMode.SHARED, mode.lockWait());

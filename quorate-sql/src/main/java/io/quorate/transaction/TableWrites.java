@@ -6,6 +6,7 @@ import io.quorate.base.ErrorCode;
 import io.quorate.base.SqlException;
 import io.quorate.language.runtime.SqlLimits;
 import io.quorate.language.syntax.Statement;
+import io.quorate.schema.Column;
 import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.RowIdColumn;
 import io.quorate.schema.codec.RowCodec;
@@ -36,6 +37,7 @@ public final class TableWrites {
     private final UncommittedRows uncommittedRows;
     private TableLayout table;
     private @Nullable ColumnNames columnNames;
+    private @Nullable LockAssumptions assumptions;
     private boolean hasReusedName;
     private @Nullable AutoIncrementCounter counter;
     private @Nullable RowLocker locker;
@@ -188,9 +190,7 @@ public final class TableWrites {
         synchronized (uncommittedRows) {
             if (!ranges.isEmpty()
                     && !ranges.tryPublishWrite(
-                            transaction,
-                            new RowKeys(table, previous == null ? null : previous.getImage()),
-                            new RowKeys(table, image))) {
+                            transaction, new RowKeys(table, previous == null ? null : previous.getImage()), image)) {
                 return false;
             }
             writeValue(TableLayout.PRIMARY, removed[TableLayout.PRIMARY], KeyLock.ABSENT, lockPosition);
@@ -213,6 +213,25 @@ public final class TableWrites {
     public Iterator<Map.Entry<byte[], byte[]>> scanUncommittedRows(
             int indexNumber, byte[] start, byte[] end, boolean descending) {
         return uncommittedRows.scanIndex(table, indexNumber, new ScanRange(start, end, descending));
+    }
+
+    /** Records that a locking read has searched for a value that {@code column} cannot store, and so has locked no key. */
+    public void recordUnstorableValue(Column column) {
+        if (transaction.isRepeatableRead()) {
+            getAssumptions().addColumn(column);
+        }
+    }
+
+    /** Records a locking lookup in a secondary unique index, whose key may be released or written afterwards. */
+    void recordUniqueLookup(IndexDefinition index) {
+        if (transaction.isRepeatableRead()) {
+            getAssumptions().addUniqueIndex(index);
+        }
+    }
+
+    private LockAssumptions getAssumptions() {
+        assumptions = assumptions != null ? assumptions : new LockAssumptions();
+        return assumptions;
     }
 
     void beginStatement(TableLayout planned, LockRequester requester) {
@@ -242,11 +261,8 @@ public final class TableWrites {
         }
         transaction.checkEpoch();
         TableLayout current = new TableLayout(catalog, requireNonNull(catalog.findTable(writer.tableId)));
-        boolean losesLocks = table.getDefinition().indexes().stream()
-                .mapToLong(IndexDefinition::keyspaceId)
-                .anyMatch(keyspaceId -> !current.hasKeyspace(keyspaceId)
-                        && transaction.getLocks().hasReadKeyspace(keyspaceId));
-        if (losesLocks || current.findAutoIncrementColumnId() != table.findAutoIncrementColumnId()) {
+
+        if (losesLocks(current) || current.findAutoIncrementColumnId() != table.findAutoIncrementColumnId()) {
             throw Transaction.createLayoutError(table);
         }
         if (columnNames == null) {
@@ -255,6 +271,21 @@ public final class TableWrites {
         hasReusedName |= !columnNames.bindNames(current.getDefinition());
         table = current;
         counter = counter == null ? null : epochState.getCounter(current, store);
+    }
+
+    private boolean losesLocks(TableLayout current) {
+        for (IndexDefinition index : table.getDefinition().indexes()) {
+            long keyspaceId = index.keyspaceId();
+            // Writers take key locks only in unique indexes.
+            boolean keepsLocks = current.getDefinition().indexes().stream()
+                    .anyMatch(kept -> kept.keyspaceId() == keyspaceId && (kept.unique() || !index.unique()));
+            if (!keepsLocks
+                    && (transaction.getLocks().hasReadKeyspace(keyspaceId, current.hasKeyspace(keyspaceId))
+                            || (assumptions != null && assumptions.reliesOnIndex(keyspaceId)))) {
+                return true;
+            }
+        }
+        return assumptions != null && assumptions.hasWidenedColumn(table.getDefinition(), current.getDefinition());
     }
 
     /** A transaction can commit after a column name has moved, but a further statement could use the wrong column. */

@@ -347,7 +347,7 @@ public final class Transaction {
 
     public void endStatement() {
         hasEarlierSnapshot = isRepeatableRead() && snapshot != null;
-        locks.setPriorityRequest(null);
+        locks.endStatement();
         tables.forEach(TableWrites::endStatement);
         if (!repeatableRead) {
             closeSnapshot();

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +29,7 @@ public final class TransactionLocks {
     private final MemoryAccount memory;
     private final List<KeyLock> locks = new ArrayList<>(2);
     private final List<RangeLock> ranges = new ArrayList<>();
+    private @Nullable List<WriteWatch> watches;
     private @Nullable LockTable lockTable;
     private @Nullable Set<PendingCommit> dependencies;
 
@@ -39,6 +39,7 @@ public final class TransactionLocks {
     private volatile @Nullable PendingCommit pendingCommit;
     private PriorityRequests.@Nullable Request priorityRequest;
     private int conflictCount;
+    private int acquisitionCount;
 
     TransactionLocks(Transaction transaction, CommitService commitService, MemoryAccount memory) {
         this.transaction = transaction;
@@ -100,13 +101,6 @@ public final class TransactionLocks {
         }
     }
 
-    /** Like {@link #releaseLocksAfter(int)}, but keeps the locks of {@code rows}. */
-    public void releaseOtherLocksAfter(int position, List<LockedRow> rows) {
-        Set<KeyLock> retained =
-                rows.stream().map(row -> requireNonNull(row.lock)).collect(Collectors.toSet());
-        releaseLocksAfter(position, retained::contains);
-    }
-
     /** Releases {@code released}, without visiting the locks that precede all of them. */
     void releaseRecentLocks(Set<KeyLock> released) {
         int position = locks.size();
@@ -118,6 +112,11 @@ public final class TransactionLocks {
 
     boolean isLockedAfter(int position, KeyLock lock) {
         return locks.subList(position, locks.size()).contains(lock);
+    }
+
+    /** Returns a number that changes with every new key lock and scan. */
+    public int getAcquisitionCount() {
+        return acquisitionCount;
     }
 
     /** Returns how many lock requests have had to wait. */
@@ -149,12 +148,18 @@ public final class TransactionLocks {
      * their apply, because the next statement waits for the writes that were acknowledged before it.
      */
     public CompletableFuture<@Nullable Void> drainDependencies() {
+        CompletableFuture<@Nullable Void> acknowledged = combineDependencies();
+        dependencies = null;
+        return acknowledged;
+    }
+
+    /** Like {@link #drainDependencies}, but a later call returns the same commits. */
+    public CompletableFuture<@Nullable Void> combineDependencies() {
         if (dependencies == null) {
             return Futures.COMPLETED;
         }
         CompletableFuture<?>[] commits =
                 dependencies.stream().map(commit -> commit.acknowledged).toArray(CompletableFuture<?>[]::new);
-        dependencies = null;
         return CompletableFuture.allOf(commits).exceptionally(_ -> {
             // The outcome of the other commit may be unknown, but this transaction has submitted nothing.
             throw commitService.createWriteRefusal();
@@ -178,7 +183,7 @@ public final class TransactionLocks {
 
     /** The ranges of a commit remain until it is applied, and make those who pass them depend on it. */
     void releaseLocks(@Nullable PendingCommit commit) {
-        setPriorityRequest(null);
+        endStatement();
         if (rangeRelease != null) {
             pendingCommit = commit;
         }
@@ -212,14 +217,15 @@ public final class TransactionLocks {
         return requireNonNull(rangeRelease);
     }
 
-    /** Returns whether the transaction relies on a lock in an index for a key that it has not written. */
-    boolean hasReadKeyspace(long keyspaceId) {
-        return ranges.stream().anyMatch(range -> range.keyspaceId == keyspaceId)
+    /** Returns whether the transaction has locked a key of an index without writing it, or, unless {@code ignoresRanges}, a range. */
+    boolean hasReadKeyspace(long keyspaceId, boolean ignoresRanges) {
+        return (!ignoresRanges && ranges.stream().anyMatch(range -> range.keyspaceId == keyspaceId))
                 || locks.stream()
                         .anyMatch(lock -> lock.key.keyspaceId() == keyspaceId && lock.uncommittedValue == null);
     }
 
     void addRange(RangeLock range) {
+        acquisitionCount++;
         if (rangeRelease == null) {
             rangeRelease = new CompletableFuture<>();
         }
@@ -234,7 +240,26 @@ public final class TransactionLocks {
         memory.addBytes(-range.estimateBytes());
     }
 
+    void addWatch(WriteWatch watch) {
+        watches = watches != null ? watches : new ArrayList<>();
+        watches.add(watch);
+        watch.ranges.addWatch(watch);
+    }
+
+    void removeWatch(WriteWatch watch) {
+        requireNonNull(watches).remove(watch);
+        watch.ranges.removeWatch(watch);
+    }
+
+    void endStatement() {
+        setPriorityRequest(null);
+        while (watches != null && !watches.isEmpty()) {
+            removeWatch(watches.getLast());
+        }
+    }
+
     void addLock(KeyLock lock) {
+        acquisitionCount++;
         locks.add(lock);
         addDependency(lock.getPendingCommit());
         memory.addBytes(estimateBytes(lock));

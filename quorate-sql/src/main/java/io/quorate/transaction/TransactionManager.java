@@ -1,5 +1,6 @@
 package io.quorate.transaction;
 
+import io.quorate.base.Futures;
 import io.quorate.commit.CommitService;
 import io.quorate.language.runtime.TransactionMemory;
 import io.quorate.store.Store;
@@ -23,6 +24,7 @@ public final class TransactionManager {
     private final WriteGate gate = new WriteGate(waits, this::checkPrimary);
     private final Set<CompletableFuture<Boolean>> replyTimers = ConcurrentHashMap.newKeySet();
     private volatile EpochState state;
+    private volatile CompletableFuture<@Nullable Void> unlockBarrier = Futures.COMPLETED;
 
     public TransactionManager(Store store, CommitService commitService, Semaphore memoryPool) {
         this(store, commitService, memoryPool, _ -> true);
@@ -41,6 +43,25 @@ public final class TransactionManager {
     /** Returns a future that completes once new read views show every write that this node has acknowledged. */
     public CompletableFuture<@Nullable Void> getVisibilityBarrier() {
         return commitService.getVisibilityBarrier();
+    }
+
+    /** Precedes the release of the table locks of {@code session}, whose last write may be acknowledged and not yet applied. */
+    public void prepareTableUnlock(LockOwner session) {
+        if (gate.hasCommittingWriter(writer -> writer.owner.equals(session))) {
+            renewUnlockBarrier();
+        }
+    }
+
+    /** Returns a future that completes once new read views show every write under a table lock that has been released. */
+    public CompletableFuture<@Nullable Void> getUnlockBarrier() {
+        if (unlockBarrier.isCompletedExceptionally()) {
+            renewUnlockBarrier();
+        }
+        return unlockBarrier;
+    }
+
+    private synchronized void renewUnlockBarrier() {
+        unlockBarrier = getVisibilityBarrier();
     }
 
     public WriteGate getGate() {

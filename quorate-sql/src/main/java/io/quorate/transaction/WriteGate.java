@@ -11,6 +11,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -296,6 +297,20 @@ public final class WriteGate {
     /** Returns the number of holds that have begun to delay plain reads. A hold delays them before it is counted. */
     public long getWriteLockCount() {
         return writeLockCount.get();
+    }
+
+    /** Returns true if a commit that has released its locks in a table may be missing from a new read view. */
+    public boolean hasUnappliedCommit(long tableId) {
+        return hasCommittingWriter(writer -> writer.tableId == tableId);
+    }
+
+    boolean hasCommittingWriter(Predicate<TableWriter> filter) {
+        for (TableWriter writer = writers.getNewest(); writer != null; writer = writer.getOlder()) {
+            if (filter.test(writer) && writer.hasState(State.COMMITTING)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     public boolean hasHolds() {

@@ -206,15 +206,17 @@ class JoinAdmissionTest extends EngineTestBase {
     }
 
     @Test
-    void evaluatesResidualAgainForRowThatChangesBeforeItsLock() {
+    void keepsRowUnchangedWhileItsResidualWaits() {
         first.executeAll("SET SESSION transaction_isolation = 'READ-COMMITTED'", "UPDATE t SET n = id");
         second.executeAll("BEGIN", "UPDATE s SET v = 11 WHERE id = 1");
         var deletion = first.startStatement("DELETE FROM t WHERE EXISTS (SELECT 1 FROM s WHERE s.t = t.n)");
         waitForState(1, "Waiting for row lock; blocked by 2");
-        third.executeAll("UPDATE t SET n = 7 WHERE id = 1");
+        var update = third.startStatement("UPDATE t SET n = 7 WHERE id = 1");
+        waitForState(3, "Waiting for row lock; blocked by 1");
         second.executeAll("COMMIT");
-        assertThat(getSummary(deletion)).isEqualTo("ok 1");
-        assertThat(first.execute("SELECT id FROM t")).isEqualTo("1");
+        assertThat(getSummary(deletion)).isEqualTo("ok 2");
+        assertThat(getSummary(update)).isEqualTo("ok 0");
+        assertThat(first.execute("SELECT id FROM t")).isEmpty();
     }
 
     @ParameterizedTest

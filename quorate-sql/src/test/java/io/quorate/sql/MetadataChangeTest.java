@@ -2,7 +2,11 @@ package io.quorate.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorate.schema.Column;
+import io.quorate.schema.ColumnType;
+import io.quorate.schema.IndexDefinition;
 import io.quorate.transaction.TableHold;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -74,6 +78,76 @@ class MetadataChangeTest extends EngineTestBase {
     void abortsOnlyTransactionThatLockedKeysOfDroppedIndex(String predicate, String expected) {
         first.executeAll("BEGIN", "DELETE FROM t WHERE " + predicate);
         changeMetadata(table -> table.withIndexes(table.indexes().subList(0, 1)));
+        assertThat(first.execute("COMMIT")).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = ';',
+            quoteCharacter = '"',
+            value = {
+                "SELECT * FROM t WHERE name = 'c' FOR UPDATE; DO 0; error 1213",
+                "SELECT * FROM t WHERE name = 'a' FOR UPDATE; DO 0; error 1213",
+                "SELECT * FROM t WHERE name = 'c' FOR UPDATE; INSERT INTO t (name) VALUES ('c'); error 1213",
+                "SELECT * FROM t WHERE name > 'b' FOR UPDATE; DO 0; ok 0",
+                "DELETE FROM t WHERE id = 1; INSERT INTO t (name) VALUES ('c'); ok 0"
+            })
+    void abortsOnlyTransactionThatReliedOnDroppedUniqueness(String read, String write, String expected) {
+        first.executeAll("BEGIN", read, write);
+
+        changeMetadata(table -> table.withIndexes(table.indexes().stream()
+                .map(index -> new IndexDefinition(
+                        index.keyspaceId(),
+                        index.name(),
+                        index.isPrimary(),
+                        index.parts(),
+                        true,
+                        "",
+                        index.isPrimary(),
+                        false))
+                .toList()));
+
+        assertThat(first.execute("COMMIT")).isEqualTo(expected);
+    }
+
+    @Test
+    void abortsTransactionThatFoundRowThroughDroppedUniqueIndex() {
+        first.executeAll("BEGIN", "SELECT * FROM t WHERE name = 'a' FOR UPDATE");
+
+        changeMetadata(table -> table.withIndexes(table.indexes().subList(0, 1)));
+
+        assertThat(first.execute("COMMIT")).isEqualTo("error 1213");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = ';',
+            quoteCharacter = '"',
+            value = {
+                "REPEATABLE READ; k IS NULL; error 1213",
+                "REPEATABLE READ; state = 'c'; error 1213",
+                "REPEATABLE READ; state IN ('a', 'c'); error 1213",
+                "REPEATABLE READ; state = 'a'; ok 0",
+                "REPEATABLE READ; k = 5; ok 0",
+                "READ COMMITTED; k IS NULL; ok 0"
+            })
+    void abortsOnlyTransactionThatSearchedForNewlyStorableValue(String isolation, String predicate, String expected) {
+        first.executeAll(
+                "DROP TABLE t",
+                "CREATE TABLE t (id INT PRIMARY KEY, k INT NOT NULL, state ENUM('a', 'b'), KEY (k), KEY (state))",
+                "SET TRANSACTION ISOLATION LEVEL " + isolation,
+                "BEGIN",
+                "SELECT * FROM t WHERE " + predicate + " FOR UPDATE");
+
+        changeMetadata(table -> {
+            Column state = table.columns().get(2);
+            return table.withColumns(List.of(
+                    table.columns().get(0),
+                    table.columns().get(1).withNullable(true),
+                    state.withType(ColumnType.ofEnum(
+                            List.of("a", "b", "c"), state.type().collation()))));
+        });
+
         assertThat(first.execute("COMMIT")).isEqualTo(expected);
     }
 }

@@ -88,6 +88,11 @@ public final class TestEngine implements DdlService, AutoCloseable {
         return reader;
     }
 
+    /** Makes statements wait for each of their reads, as on a node whose tables do not fit in memory. */
+    public void suspendReads() {
+        reader.enable();
+    }
+
     public void raiseGroupVersion() {
         CommitService.adaptCallback(
                         callback -> log.submit(log.getWritableEpoch(), GroupVersion.LATEST.encodeEntry(), callback))

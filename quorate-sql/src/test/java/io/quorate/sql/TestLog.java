@@ -6,6 +6,7 @@ import io.quorate.commit.CommitService;
 import io.quorate.schema.TableDefinition;
 import io.quorate.store.ApplyResult;
 import io.quorate.store.Store;
+import io.quorate.store.payload.WriteEntryBuilder.TableHeader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -26,6 +27,7 @@ public final class TestLog implements CommitService {
     private volatile Runnable readCheckAction = () -> {};
     private volatile Runnable epochReadAction = () -> {};
     private boolean paused;
+    private volatile boolean delaysApply;
     private boolean draining;
     private int flushCount;
 
@@ -39,6 +41,18 @@ public final class TestLog implements CommitService {
 
     public synchronized void pauseCommits() {
         paused = true;
+    }
+
+    /** From now on, acknowledges each write at once, and applies it only when a read or another entry has to wait for it. */
+    public void delayApply() {
+        delaysApply = true;
+    }
+
+    /** Applies the writes that {@link #delayApply} has left. */
+    public void applyDelayedEntries() {
+        if (delaysApply) {
+            commitPendingEntries();
+        }
     }
 
     public synchronized void resumeCommits() {
@@ -142,6 +156,7 @@ public final class TestLog implements CommitService {
 
     @Override
     public CompletableFuture<Void> getVisibilityBarrier() {
+        applyDelayedEntries();
         return acknowledgedEntriesApplied.thenRun(() -> {});
     }
 
@@ -172,7 +187,10 @@ public final class TestLog implements CommitService {
             return;
         }
         pendingEntries.add(new Entry(payload, callback));
-        if (!paused) {
+        List<TableHeader> tables = delaysApply ? TableHeader.findHeaders(payload) : null;
+        if (tables != null && !tables.isEmpty()) {
+            callback.acknowledgeEarly();
+        } else if (!paused) {
             commitPendingEntries();
         }
     }
@@ -188,6 +206,7 @@ public final class TestLog implements CommitService {
 
     @Override
     public void confirmRead(long epoch, Callback callback) {
+        applyDelayedEntries();
         var _ = acknowledgedEntriesApplied.thenRun(() -> confirmEpoch(epoch, callback));
     }
 

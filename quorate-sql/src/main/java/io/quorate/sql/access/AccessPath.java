@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.quorate.language.expression.EvaluationContext;
 import io.quorate.language.expression.Expression;
+import io.quorate.schema.Column;
 import io.quorate.schema.codec.KeyCodec;
 import io.quorate.store.Cursor;
 import io.quorate.store.ReadView;
@@ -11,6 +12,8 @@ import io.quorate.transaction.TableLayout;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -146,7 +149,7 @@ public final class AccessPath {
         return templates;
     }
 
-    Expression getFilter() {
+    public Expression getFilter() {
         return filter.condition();
     }
 
@@ -177,13 +180,21 @@ public final class AccessPath {
 
     /** Returns disjoint ranges in the order of the scan. */
     List<KeyRange> buildRanges(EvaluationContext context) {
+        return buildRanges(context, _ -> {});
+    }
+
+    /** {@code omissionListener} gets each column for which a searched value has no range, because the column cannot store it. */
+    List<KeyRange> buildRanges(EvaluationContext context, Consumer<Column> omissionListener) {
         if (filter.constantCondition() != null && filter.constantCondition().isFalse(context)) {
+            filter.nullTestedColumns().forEach(omissionListener);
             return List.of();
         }
         List<KeyRange> ranges = new ArrayList<>(templates.size());
+        IntConsumer positionListener = position -> omissionListener.accept(table.getColumn(position));
         for (RangeTemplate template : templates) {
-            template.appendRanges(context, ranges);
+            template.appendRanges(context, ranges, positionListener);
         }
+
         List<KeyRange> merged = KeyRange.mergeRanges(ranges);
         return isDescending() ? merged.reversed() : merged;
     }

@@ -7,6 +7,7 @@ import io.quorate.language.function.ExpressionBinder;
 import io.quorate.language.syntax.Node;
 import io.quorate.language.syntax.Statement;
 import io.quorate.language.syntax.TableSource;
+import io.quorate.schema.Column;
 import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.TableDefinition;
 import io.quorate.schema.TypeKind;
@@ -55,6 +56,7 @@ public final class AccessPlanner {
     private final AccessRequest request;
     private final Expression filter;
     private final @Nullable ConstantCondition constantCondition;
+    private final List<Column> nullTestedColumns;
     private final List<List<KeyCondition>> alternatives;
 
     private AccessPlanner(TableLayout table, ScanBindings bindings, AccessRequest request) {
@@ -66,6 +68,9 @@ public final class AccessPlanner {
                 request.where() == null ? null : WideColumnComparisons.rewritePredicate(request.where(), binder);
         filter = binder.bindCondition(predicate);
         constantCondition = ConstantCondition.deriveCondition(request.where(), binder);
+        nullTestedColumns = constantCondition == null || request.where() == null
+                ? List.of()
+                : Contradictions.listNullTestedColumns(request.where(), table.getDefinition());
         alternatives = new ConditionAnalyzer(bindings).listAlternatives(addResidual(predicate, request));
     }
 
@@ -175,7 +180,12 @@ public final class AccessPlanner {
                 table,
                 indexNumber,
                 templates,
-                new RowFilter(filter, constantCondition, request.columns(), fullScan ? listConditionColumns() : null),
+                new RowFilter(
+                        filter,
+                        constantCondition,
+                        nullTestedColumns,
+                        request.columns(),
+                        fullScan ? listConditionColumns() : null),
                 findDirection(indexNumber));
     }
 

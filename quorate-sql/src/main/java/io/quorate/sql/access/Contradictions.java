@@ -4,6 +4,8 @@ import io.quorate.language.expression.Conversions;
 import io.quorate.language.expression.Expression;
 import io.quorate.language.function.ExpressionBinder;
 import io.quorate.language.syntax.Node;
+import io.quorate.schema.Column;
+import io.quorate.schema.TableDefinition;
 import io.quorate.sql.access.ConstantCondition.Result;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -28,6 +30,22 @@ final class Contradictions {
                 && call.name().equals("ISNULL")
                 && call.arguments().getFirst() instanceof Node.ColumnName column
                 && !binder.bindNode(column).nullable();
+    }
+
+    /** Returns the NOT NULL columns of {@code table} to whose names {@code predicate} applies IS NULL. */
+    static List<Column> listNullTestedColumns(Node predicate, TableDefinition table) {
+        List<Column> columns = new ArrayList<>();
+        for (Node node : predicate.listNodes()) {
+            if (node instanceof Node.Call call
+                    && call.name().equals("ISNULL")
+                    && call.arguments().getFirst() instanceof Node.ColumnName name) {
+                int position = table.findColumnPosition(name.name());
+                if (position >= 0 && !table.columns().get(position).nullable()) {
+                    columns.add(table.columns().get(position));
+                }
+            }
+        }
+        return List.copyOf(columns);
     }
 
     /** Returns checks that are false if the value in an equality of an integer column fails another of {@code conjuncts}. */

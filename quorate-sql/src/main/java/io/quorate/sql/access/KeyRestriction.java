@@ -164,7 +164,7 @@ public final class KeyRestriction {
                 return ALL_KEYS;
             }
             List<KeyRange> found = new ArrayList<>();
-            RangeTemplate.of(table, number, conditions).appendRanges(context, found);
+            RangeTemplate.of(table, number, conditions).appendRanges(context, found, _ -> {});
             return KeyRange.mergeRanges(found);
         };
     }

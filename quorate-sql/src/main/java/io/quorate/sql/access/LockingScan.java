@@ -32,8 +32,9 @@ public final class LockingScan {
         this.path = path.hasCandidates() ? selectCandidate(path, writes, context) : path;
         this.mode = mode;
         this.context = context;
-        ranges = this.path.buildRanges(context);
+        ranges = this.path.buildRanges(context, writes::recordUnstorableValue);
         locker = writes.getLocker();
+        locker.recordScan();
         transaction = locker.getTransaction();
         if (!ranges.isEmpty()) {
             transaction.checkSearchable(path.getTable());

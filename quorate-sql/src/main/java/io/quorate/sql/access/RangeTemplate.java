@@ -19,6 +19,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,12 +92,13 @@ record RangeTemplate(KeyCodec keys, List<KeyCondition> equalities, List<KeyCondi
         return equalities.stream().allMatch(KeyCondition::hasSingleValue);
     }
 
-    void appendRanges(EvaluationContext context, List<KeyRange> ranges) {
+    /** {@code omissionListener} gets the position of each column that cannot store a value of its equality. */
+    void appendRanges(EvaluationContext context, List<KeyRange> ranges, IntConsumer omissionListener) {
         List<byte[]> prefixes = EMPTY_PREFIX;
         boolean complete = true;
         for (int partNumber = 0; complete && partNumber < equalities.size(); partNumber++) {
-            List<byte[]> extended =
-                    extendPrefixes(prefixes, equalities.get(partNumber), keys.getPart(partNumber), context);
+            List<byte[]> extended = extendPrefixes(
+                    prefixes, equalities.get(partNumber), keys.getPart(partNumber), context, omissionListener);
             complete = extended != null;
             prefixes = requireNonNullElse(extended, prefixes);
         }
@@ -114,7 +116,11 @@ record RangeTemplate(KeyCodec keys, List<KeyCondition> equalities, List<KeyCondi
 
     /** Returns each of {@code prefixes} followed by each value of {@code equality}, or null if those are too many. */
     private static @Nullable List<byte[]> extendPrefixes(
-            List<byte[]> prefixes, KeyCondition equality, KeyPart part, EvaluationContext context) {
+            List<byte[]> prefixes,
+            KeyCondition equality,
+            KeyPart part,
+            EvaluationContext context,
+            IntConsumer omissionListener) {
         List<@Nullable Object> operands = equality.listValues(context);
         if (prefixes.size() > 1
                 && (!part.isMonotonic() || (long) prefixes.size() * operands.size() > MAX_COMBINATION_COUNT)) {
@@ -142,6 +148,8 @@ record RangeTemplate(KeyCodec keys, List<KeyCondition> equalities, List<KeyCondi
                 for (byte[] prefix : prefixes) {
                     addKey(part.extendKey(prefix, value == null ? null : value.value()), extended, context);
                 }
+            } else if (value != null) {
+                omissionListener.accept(equality.position());
             }
         }
         return extended;

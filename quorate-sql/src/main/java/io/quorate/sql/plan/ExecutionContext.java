@@ -32,6 +32,15 @@ public interface ExecutionContext extends EvaluationContext {
     /** Returns the snapshot for a read without locks. Waits while another session or an import excludes that read. */
     ReadView awaitSnapshot(TableUse table);
 
+    /** Precedes the run of a subquery or a derived table whose rows the execution keeps. */
+    void recordCachedRead();
+
+    /** Call it between the selection of a write's rows and their change. It restarts a statement whose reads a lock wait has outdated. */
+    void validateReads();
+
+    /** Restarts an INSERT whose generated id another row has taken, and returns only if that is impossible. */
+    void restartForNewIds();
+
     AutoIncrementSequence getAutoIncrementSequence();
 
     /** Returns the account for rows that the statement holds in memory. */

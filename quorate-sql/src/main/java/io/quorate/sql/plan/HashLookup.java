@@ -30,6 +30,7 @@ record HashLookup(PlanNode input, List<Expression> buildKeys, List<Expression> p
     /** The table of one execution. */
     private static final class State {
         private @Nullable RowHashTable table;
+        private @Nullable HashTableChanges changes;
         private long bytes;
         private long runCount;
         private long scanCount;
@@ -40,15 +41,20 @@ record HashLookup(PlanNode input, List<Expression> buildKeys, List<Expression> p
         State state = context.getNodeState(this, State.class, State::new);
         if (++state.runCount == (mayRescan ? 2 : 1)) {
             buildTable(state, context);
+        } else if (state.changes != null && !state.changes.tryCollectChanges()) {
+            discardTable(state, context);
+            buildTable(state, context);
         }
         context.recordWork(1);
         RowHashTable table = state.table;
-        Object key = table != null && table.isEmpty() ? null : computeKey(probeKeys, EMPTY_ROW, context);
+        HashTableChanges changes = state.changes;
+        boolean isEmpty = table != null && table.isEmpty() && (changes == null || changes.isEmpty());
+        Object key = isEmpty ? null : computeKey(probeKeys, EMPTY_ROW, context);
         if (key == null) {
             return true;
         }
         if (table != null) {
-            return table.visitRows(key, context, consumer);
+            return changes == null ? table.visitRows(key, context, consumer) : changes.visitRows(table, key, consumer);
         }
         if (++state.scanCount > MAX_OVERFLOW_SCAN_COUNT && !buildKeys.isEmpty()) {
             throw new SqlException(
@@ -68,6 +74,11 @@ record HashLookup(PlanNode input, List<Expression> buildKeys, List<Expression> p
         StatementMemory memory = context.getStatementMemory();
         long maxBytes = mayRescan ? getMaxBytes(context) : Long.MAX_VALUE;
         RowHashTable table = new RowHashTable();
+        if (input instanceof TableScan scan && scan.locksOnlyRows(context)) {
+            state.changes = new HashTableChanges(scan, context, row -> computeKey(buildKeys, row, context));
+        } else {
+            context.recordCachedRead();
+        }
         boolean isComplete = input.produceRows(context, row -> {
             Object key = computeKey(buildKeys, row, context);
             if (key != null) {
@@ -75,6 +86,9 @@ record HashLookup(PlanNode input, List<Expression> buildKeys, List<Expression> p
                 memory.addAttemptBytes(bytes);
                 state.bytes += bytes;
                 table.addRow(key, row);
+                if (state.changes != null) {
+                    state.changes.recordTableGrowth(bytes);
+                }
             }
             return state.bytes <= maxBytes;
         });
@@ -82,7 +96,17 @@ record HashLookup(PlanNode input, List<Expression> buildKeys, List<Expression> p
             table.linkEntries();
             state.table = table;
         } else {
-            memory.addAttemptBytes(-state.bytes);
+            discardTable(state, context);
+        }
+    }
+
+    private static void discardTable(State state, ExecutionContext context) {
+        context.getStatementMemory().addAttemptBytes(-state.bytes);
+        state.bytes = 0;
+        state.table = null;
+        if (state.changes != null) {
+            state.changes.close();
+            state.changes = null;
         }
     }
 

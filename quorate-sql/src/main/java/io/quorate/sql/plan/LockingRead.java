@@ -2,6 +2,7 @@ package io.quorate.sql.plan;
 
 import io.quorate.language.expression.Expression;
 import io.quorate.language.runtime.MemoryAccount;
+import io.quorate.language.runtime.Suspension;
 import io.quorate.language.syntax.Statement;
 import io.quorate.sql.access.AccessPath;
 import io.quorate.sql.access.LockingScan;
@@ -11,6 +12,7 @@ import io.quorate.transaction.RowLocker;
 import io.quorate.transaction.TableLayout;
 import io.quorate.transaction.TableWrites;
 import io.quorate.transaction.Transaction;
+import io.quorate.transaction.TransactionLocks;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -36,6 +38,9 @@ public record LockingRead(
         boolean update) {
     /** Ends a statement that finds newly inserted rows to wait for in every scan. */
     private static final int MAX_SCAN_COUNT = 8;
+
+    /** A sort under a LIMIT releases the locks of the rows that it has discarded once it has this many. */
+    private static final int MIN_RELEASE_LOCK_COUNT = 1024;
 
     /** Passes the values of the selected rows to {@code consumer} until it returns false. */
     boolean produceRows(TableWrites writes, ExecutionContext context, Predicate<@Nullable Object[]> consumer) {
@@ -68,20 +73,31 @@ public record LockingRead(
         LockingScan scan = new LockingScan(path, writes, mode, context);
         MemoryAccount memory = context.getMemory();
         long initialBytes = memory.getUsedBytes();
-        int lockPosition = transaction.getLocks().getLockPosition();
+        RowLocker.Mark start = writes.getLocker().createMark();
         for (int scanCount = 1; ; scanCount++) {
             int conflictCount = transaction.getLocks().getConflictCount();
-            List<LockedRow> rows = ordering == null
-                    ? lockFirstRows(scan, maxRowCount, writes.getLocker(), context)
-                    : lockSortedRows(scan, ordering.createSorter(context, maxRowCount), writes.getLocker(), context);
+            List<LockedRow> rows;
+            try {
+                rows = ordering == null
+                        ? lockFirstRows(scan, maxRowCount, writes.getLocker(), context)
+                        : lockSortedRows(
+                                scan, ordering.createSorter(context, maxRowCount), writes.getLocker(), context);
+            } catch (Suspension e) {
+                if (residual != null && !transaction.isRepeatableRead()) {
+                    // The next attempt would take the locks of unselected rows for those of an earlier statement.
+                    writes.getLocker().releaseOtherRows(start, List.of());
+                }
+                throw e;
+            }
+
             boolean mayBeOutdated = scan.hasMissedWrite()
                     && mode.lockWait() != Statement.LockWait.SKIP_LOCKED
                     && scanCount < MAX_SCAN_COUNT
                     && (transaction.getLocks().getConflictCount() > conflictCount
-                            || (scanCount == 1 && transaction.getLocks().getLockPosition() > lockPosition));
+                            || (scanCount == 1 && transaction.getLocks().getLockPosition() > start.lockPosition()));
             if (rows != null && !mayBeOutdated) {
                 if (scanCount > 1) {
-                    transaction.getLocks().releaseOtherLocksAfter(lockPosition, rows);
+                    writes.getLocker().releaseOtherRows(start, rows);
                 }
                 return rows;
             }
@@ -89,39 +105,48 @@ public record LockingRead(
         }
     }
 
-    /** Locks a row only once it has passed {@link #residual}, and returns null if it has changed until then. */
+    /** Returns null if a row has changed between its selection and its lock. */
     private @Nullable List<LockedRow> lockFirstRows(
             LockingScan scan, long maxRowCount, RowLocker locker, ExecutionContext context) {
+        boolean isRepeatableRead = context.getTransaction().isRepeatableRead();
         // InnoDB has semi-consistent reads under the same conditions.
-        boolean semiConsistent =
-                update && !context.getTransaction().isRepeatableRead() && path.getIndexNumber() == TableLayout.PRIMARY;
+        boolean semiConsistent = update && !isRepeatableRead && path.getIndexNumber() == TableLayout.PRIMARY;
+        boolean locksRows = residual == null || !isRepeatableRead;
         List<LockedRow> rows = new LockedRowList(path.getTable());
-        boolean isExhausted = scan.visitRows(residual == null, semiConsistent, row -> {
-            if (!matchesResidual(row, context)) {
-                return true;
-            }
-            LockedRow locked = residual == null ? row : lockUnchangedRow(row, locker);
+        boolean isExhausted = scan.visitRows(locksRows, semiConsistent, filterByResidual(locker, context, row -> {
+            LockedRow locked = locksRows ? row : lockUnchangedRow(row, locker);
             if (locked == null) {
                 return false;
             }
             context.getMemory().addBytes(MemoryAccount.estimateRowBytes(row.getValues()));
             rows.add(locked);
             return rows.size() < maxRowCount;
-        });
+        }));
         return isExhausted || rows.size() == maxRowCount ? rows : null;
     }
 
-    /** Under a LIMIT, locks only the rows that the sort retains, and returns null if one of those has changed. */
+    /** Under a LIMIT, keeps only the locks of the rows that the sort retains, and returns null if one of those has changed. */
     private @Nullable List<LockedRow> lockSortedRows(
             LockingScan scan, Ordering.Sorter<LockedRow> sorter, RowLocker locker, ExecutionContext context) {
-        boolean locksEveryRow = limit.count() == null && residual == null;
-        scan.visitRows(locksEveryRow, false, row -> {
-            if (matchesResidual(row, context)) {
-                sorter.addItem(row.getValues(), row);
+        boolean locksEveryRow = residual == null
+                ? limit.count() == null
+                : !context.getTransaction().isRepeatableRead();
+        boolean releasesRows = locksEveryRow && limit.count() != null;
+        TransactionLocks locks = context.getTransaction().getLocks();
+        RowLocker.Mark start = locker.createMark();
+        int[] maxLockCount = {MIN_RELEASE_LOCK_COUNT};
+        scan.visitRows(locksEveryRow, false, filterByResidual(locker, context, row -> {
+            sorter.addItem(row.getValues(), row);
+            if (releasesRows && locks.getLockPosition() - start.lockPosition() > maxLockCount[0]) {
+                locker.releaseOtherRows(start, sorter.listItems());
+                maxLockCount[0] = MIN_RELEASE_LOCK_COUNT + 2 * (locks.getLockPosition() - start.lockPosition());
             }
             return true;
-        });
+        }));
         List<LockedRow> sorted = sorter.listItems();
+        if (releasesRows) {
+            locker.releaseOtherRows(start, sorted);
+        }
         if (locksEveryRow) {
             return sorted;
         }
@@ -133,6 +158,29 @@ public record LockingRead(
             }
         }
         return unchanged.size() == sorted.size() ? unchanged : null;
+    }
+
+    /**
+     * Returns a visitor that passes the rows that satisfy {@link #residual} to {@code visitor}. Each row must be locked
+     * before its subqueries run, so that nobody adds a child to it in between. At READ COMMITTED that takes a row lock,
+     * which the visitor releases if the row fails.
+     */
+    private Predicate<LockedRow> filterByResidual(
+            RowLocker locker, ExecutionContext context, Predicate<LockedRow> visitor) {
+        if (residual == null) {
+            return visitor;
+        }
+        RowLocker.Mark[] beforeRow = {locker.createMark()};
+        return row -> {
+            boolean continues = true;
+            if (matchesResidual(row, context)) {
+                continues = visitor.test(row);
+            } else if (!context.getTransaction().isRepeatableRead()) {
+                locker.releaseOtherRows(beforeRow[0], List.of());
+            }
+            beforeRow[0] = locker.createMark();
+            return continues;
+        };
     }
 
     private @Nullable LockedRow lockUnchangedRow(LockedRow row, RowLocker locker) {

@@ -1,5 +1,7 @@
 package io.quorate.sql.plan;
 
+import static java.util.Objects.requireNonNull;
+
 import io.quorate.language.expression.Expression;
 import io.quorate.language.syntax.Node;
 import io.quorate.language.syntax.Statement;
@@ -80,7 +82,13 @@ record MembershipLookup(PlanNode rows, int valueSlot, long maxLookupCount) {
 
     /** Returns whether {@link #rows} is to be run for {@code value}. For NULL, the result depends on all rows. */
     boolean prepareLookup(@Nullable Object value, ExecutionContext context) {
-        if (value == null || context.getNodeState(rows, State.class, State::new).lookupCount++ >= maxLookupCount) {
+        if (value == null) {
+            return false;
+        }
+        // A locking read of the whole subquery would precede the locks of later outer rows, and so deadlock with their
+        // holders or miss their rows.
+        if (context.getNodeState(rows, State.class, State::new).lookupCount++ >= maxLookupCount
+                && !context.locksRows(requireNonNull(findFirstScan(rows)).table())) {
             return false;
         }
         context.setOuterRow(valueSlot, new Object[] {value});

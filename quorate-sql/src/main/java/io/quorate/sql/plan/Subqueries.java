@@ -269,6 +269,9 @@ public final class Subqueries {
         public Object evaluate(@Nullable Object[] outerRow, EvaluationContext evaluation) {
             ExecutionContext context = (ExecutionContext) evaluation;
             context.setOuterRow(slot, outerRow);
+            if (isRetained) {
+                context.recordCachedRead();
+            }
             StatementMemory memory = context.getStatementMemory();
             MemoryAccount account = context.getMemory();
             long previousBytes = account.getUsedBytes();

@@ -39,6 +39,11 @@ public record TableScan(TableUse table, LockingRead read, boolean filters, boole
         }
     }
 
+    /** Returns whether the scan reads the newest rows, and leaves other transactions free to add to them. */
+    boolean locksOnlyRows(ExecutionContext context) {
+        return context.locksRows(table) && !context.getTransaction().isRepeatableRead();
+    }
+
     private boolean scanSnapshot(ExecutionContext context, Predicate<@Nullable Object[]> consumer) {
         Expression residual = read.residual();
         return IndexScan.scanRows(

@@ -80,6 +80,7 @@ record DataStatementExecutor(StatementRunner runner, Execution execution) {
 
     private List<@Nullable Object[]> collectLockedRows(QueryPlan plan, long maxRowCount) {
         List<@Nullable Object[]> rows = plan.rows().collectRows(execution, maxRowCount);
+        execution.validateReads();
         checkLayouts();
         return rows;
     }
@@ -91,6 +92,7 @@ record DataStatementExecutor(StatementRunner runner, Execution execution) {
     private Outcome executeWithLocks(Statement.DataStatement statement, long epoch) {
         SessionTransactions transactions = execution.session.transactions;
         Transaction transaction = transactions.getOrBeginTransaction();
+        runner.validator.beginAttempt(transaction);
         int undoPosition = transaction.getUndoPosition();
         UpdateResult result = null;
         try {

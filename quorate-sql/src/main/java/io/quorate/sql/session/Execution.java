@@ -103,7 +103,8 @@ final class Execution implements ExecutionContext, StatementContext {
                 session,
                 control,
                 runner,
-                invocation.source() == null ? null : invocation.source().collation());
+                invocation.source() == null ? null : invocation.source().collation(),
+                admission);
     }
 
     Statement getStatement() {
@@ -372,6 +373,21 @@ final class Execution implements ExecutionContext, StatementContext {
     @Override
     public ReadView awaitSnapshot(TableUse table) {
         return admission.awaitSnapshot(table);
+    }
+
+    @Override
+    public void recordCachedRead() {
+        runner.validator.recordCachedRead();
+    }
+
+    @Override
+    public void validateReads() {
+        runner.validator.validateReads(this);
+    }
+
+    @Override
+    public void restartForNewIds() {
+        runner.validator.restartForNewIds(this);
     }
 
     @Override

@@ -28,6 +28,7 @@ final class SessionEffects implements SessionAccess {
 
     private final SqlSession session;
     private final ExecutionControl control;
+    private final StatementAdmission admission;
     private final StatementRunner runner;
     private final @Nullable Collation preparedCollation;
     private @Nullable Long assignedInsertId;
@@ -40,7 +41,9 @@ final class SessionEffects implements SessionAccess {
             SqlSession session,
             ExecutionControl control,
             StatementRunner runner,
-            @Nullable Collation preparedCollation) {
+            @Nullable Collation preparedCollation,
+            StatementAdmission admission) {
+        this.admission = admission;
         this.runner = runner;
         this.session = session;
         this.control = control;
@@ -229,6 +232,7 @@ final class SessionEffects implements SessionAccess {
         boolean acquired = session.services.namedLocks.acquireLock(name, session, control, timeout);
         if (acquired && epoch != CommitService.NO_EPOCH) {
             confirmNamedLock(name, epoch);
+            admission.discardUnreadSnapshot();
         }
         return acquired;
     }

@@ -13,8 +13,10 @@ import io.quorate.transaction.Transaction;
 import io.quorate.transaction.TransactionManager;
 import io.quorate.transaction.WriteGate;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +26,10 @@ final class SessionLocks {
     private final Store store;
     private final List<TableHold> tableHolds = new ArrayList<>();
     private List<TableLock> tableLocks = List.of();
+    private List<Long> implicitTableIds = List.of();
+    /** The session, while it has {@link #tableHolds}. */
+    private @Nullable LockOwner holder;
+
     private @Nullable TableHold globalHold;
 
     /** What the session reads on a replica under LOCK TABLES ... READ LOCAL, or under FLUSH LOCAL without table locks. */
@@ -43,6 +49,11 @@ final class SessionLocks {
 
     boolean holdsLocks() {
         return holdsTableLocks() || globalHold != null || holdsGlobalSnapshot();
+    }
+
+    /** Returns the tables that LOCK TABLES has locked only because of foreign keys. */
+    List<Long> listImplicitTableIds() {
+        return implicitTableIds;
     }
 
     boolean holdsGlobalLock() {
@@ -136,16 +147,30 @@ final class SessionLocks {
     void lockTables(List<TableLock> locks, long writableEpoch, LockRequester requester) {
         var catalog = store.getCatalog();
         try {
-            locks.stream()
-                    .sorted(Comparator.comparingLong(lock -> lock.findTableId(catalog)))
-                    .forEach(lock -> {
-                        HoldKind kind = lock.isExclusive() ? HoldKind.TABLE_WRITE_LOCK : HoldKind.TABLE_READ_LOCK;
-                        tableHolds.add(manager.getGate()
-                                .lockTable(() -> lock.findTableId(store.getCatalog()), kind, requester));
-                    });
-            if (!locks.stream().allMatch(lock -> lock.hasSameTable(store.getCatalog()))) {
+            Map<Long, Boolean> implicitLocks = ImplicitTableLocks.findTables(locks, catalog);
+            Map<Long, Boolean> isExclusiveByTableId = new TreeMap<>(implicitLocks);
+            Map<Long, TableLock> locksByTableId = new HashMap<>();
+            for (TableLock lock : locks) {
+                isExclusiveByTableId.merge(lock.findTableId(catalog), lock.isExclusive(), Boolean::logicalOr);
+                locksByTableId.merge(lock.findTableId(catalog), lock, (first, _) -> first);
+            }
+            holder = requester.owner();
+            isExclusiveByTableId.forEach((tableId, exclusive) -> {
+                TableLock lock = locksByTableId.get(tableId);
+                tableHolds.add(manager.getGate()
+                        .lockTable(
+                                () -> lock == null ? tableId : lock.findTableId(store.getCatalog()),
+                                exclusive ? HoldKind.TABLE_WRITE_LOCK : HoldKind.TABLE_READ_LOCK,
+                                requester));
+            });
+            if (!locks.stream().allMatch(lock -> lock.hasSameTable(store.getCatalog()))
+                    || !implicitLocks.equals(ImplicitTableLocks.findTables(locks, store.getCatalog()))) {
                 throw Suspension.planAgain();
             }
+            implicitTableIds = implicitLocks.keySet().stream()
+                    .filter(tableId -> !locksByTableId.containsKey(tableId))
+                    .toList();
+
         } catch (RuntimeException e) {
             unlockTables();
             throw e;
@@ -169,8 +194,13 @@ final class SessionLocks {
         if (globalHold == null) {
             epoch = CommitService.NO_EPOCH;
         }
+        if (holder != null) {
+            manager.prepareTableUnlock(holder);
+            holder = null;
+        }
         tableHolds.forEach(TableHold::close);
         tableHolds.clear();
+        implicitTableIds = List.of();
         tableLocks = List.of();
         if (snapshot != null) {
             snapshot.rollback();

@@ -74,6 +74,13 @@ final class SessionSchemaLock implements SchemaLock, AutoCloseable {
     @Override
     public void admitMigrations(TableDefinition table) {
         gate.admitMigrations(table.id(), owner);
+        // A cut-over that validates a foreign key holds its parent.
+        execution
+                .session
+                .transactions
+                .locks
+                .listImplicitTableIds()
+                .forEach(tableId -> gate.admitMigrations(tableId, owner));
     }
 
     @Override

@@ -90,6 +90,8 @@ record SnapshotProvider(Execution execution) {
         Store store = execution.session.services.store;
         ImportTargets imports = store.getImportTargets();
         WriteGate gate = execution.session.services.getTransactions().getGate();
+        ReadValidator validator = execution.runner.validator;
+        validator.awaitRowLockHolders(execution, tables);
         while (true) {
             long writeLockCount = gate.getWriteLockCount();
             if (imports.mayHavePartialTransaction(store.getAppliedIndex())) {
@@ -97,12 +99,16 @@ record SnapshotProvider(Execution execution) {
                         ImportedRows.awaitWholeTransactions(store, table.database(), execution.createLockRequester()));
             }
             awaitReadAccess(tables);
+            if (!validator.awaitTableLockHolders(execution)) {
+                continue;
+            }
             ReadView snapshot = execution.getTransaction().openSnapshot();
             boolean isConsistent = gate.getWriteLockCount() == writeLockCount;
             for (TableDefinition table : tables) {
                 isConsistent &= !imports.hasPartialTransaction(table.database(), snapshot);
             }
             if (isConsistent) {
+                validator.recordSnapshotOpening();
                 return;
             }
             execution.getTransaction().closeSnapshot();

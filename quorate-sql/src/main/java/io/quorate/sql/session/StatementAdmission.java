@@ -6,6 +6,7 @@ import io.quorate.base.ErrorCode;
 import io.quorate.base.SqlException;
 import io.quorate.commit.CommitService;
 import io.quorate.language.runtime.Role;
+import io.quorate.language.runtime.Suspension;
 import io.quorate.language.syntax.Statement;
 import io.quorate.language.syntax.TableReference;
 import io.quorate.language.syntax.TableSource;
@@ -17,6 +18,7 @@ import io.quorate.transaction.InternalDatabase;
 import io.quorate.transaction.TableAccess;
 import io.quorate.transaction.TableWrites;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -177,9 +179,32 @@ final class StatementAdmission {
     ReadView awaitSnapshot(TableUse use) {
         TableHandle handle = handles[use.index()];
         if (handle.snapshot == null) {
-            openSnapshots();
+            openLateSnapshots();
         }
+        execution.runner.validator.recordSnapshotRead();
         return requireNonNull(handle.snapshot);
+    }
+
+    /** Follows the acquisition of a named lock, so that the reads after it see the writes of its previous holder. */
+    void discardUnreadSnapshot() {
+        if (execution.runner.validator.hasUnreadSnapshot() && execution.session.transactions.hasSnapshot()) {
+            execution.getTransaction().closeSnapshot();
+            Arrays.stream(handles).forEach(handle -> handle.snapshot = null);
+        }
+    }
+
+    /** A statement that has had an irreversible effect cannot start again for a changed table. */
+    private void openLateSnapshots() {
+        try {
+            openSnapshots();
+        } catch (Suspension e) {
+            throw execution.effects.isIrreversible()
+                    ? new SqlException(
+                            ErrorCode.DEADLOCK,
+                            "The transaction was aborted by a schema change; try restarting transaction",
+                            e)
+                    : e;
+        }
     }
 
     /** Checks every table against the catalog at once, so no later change of one of them affects the attempt. */

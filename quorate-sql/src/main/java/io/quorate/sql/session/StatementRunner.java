@@ -40,6 +40,7 @@ final class StatementRunner {
     final ResultBuffer results;
     final ExecutionControl control;
     final StatementMemory memory;
+    final ReadValidator validator = new ReadValidator();
     private final SqlSession session;
     private final StatementLoad load;
     private final Function<StatementRunner, Invocation> resolver;
@@ -296,7 +297,9 @@ final class StatementRunner {
                 && session.transactions.isEndedBy(error)) {
             session.lostTransaction.abortNestedBlock(execution.getStatement(), findRole());
         }
-        session.transactions.endAttempt(error, lastAttempt);
+        if (!validator.tryRetainLocks()) {
+            session.transactions.endAttempt(error, lastAttempt);
+        }
         if (reads != null) {
             reads.endAttempt();
         }

@@ -34,6 +34,8 @@ final class IdGenerator {
     /** The size of the last reservation, less the insertions attempted since. */
     private int remainingAttemptCount;
 
+    private boolean hasTakenId;
+
     IdGenerator(TableWrites writes, AutoIncrementSequence sequence, boolean hasQuery, int rowCount) {
         this.writes = writes;
         this.sequence = sequence;
@@ -116,10 +118,19 @@ final class IdGenerator {
         return Long.compareUnsigned(id, start) >= 0 && Long.compareUnsigned(id, end) < 0;
     }
 
+    /** Makes the next attempt generate values above {@code takenId}, which another row has. */
+    void discardReservations(@Nullable Object takenId) {
+        writes.getAutoIncrementCounter().advancePast(takenId);
+        hasTakenId = true;
+    }
+
     /** Lets the next attempt of the statement generate the same values, so that a wait leaves no gap. */
     void abandonAttempt() {
         if (retainedIds != null) {
             retainedIds.retainReservations(reservations.size());
+            if (hasTakenId) {
+                retainedIds.cancelUnusedReservations();
+            }
             return;
         }
         reservations

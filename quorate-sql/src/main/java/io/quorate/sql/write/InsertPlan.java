@@ -210,6 +210,7 @@ public record InsertPlan(
         // The query ends before the first write, so it never reads an inserted row.
         List<@Nullable Object[]> valueRows =
                 query == null ? context.getAdditionalRows() : query.rows().collectRows(context, Long.MAX_VALUE);
+        context.validateReads();
         if (query != null || !valueRows.isEmpty()) {
             for (int position : positions) {
                 ColumnAssignment.checkNotGenerated(table, position);

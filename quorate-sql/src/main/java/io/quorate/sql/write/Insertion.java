@@ -168,6 +168,7 @@ final class Insertion {
         ids.recordAttempt();
         TableWrites.Conflict conflict;
         do {
+            int lockPosition = context.getTransaction().getLocks().getLockPosition();
             try {
                 conflict = editor.writeRow(null, row, changesDuplicates());
             } catch (SqlException e) {
@@ -176,6 +177,9 @@ final class Insertion {
                 duplicateCount++;
                 editor.finishRow();
                 return;
+            }
+            if (conflict != null && isTakenId(conflict)) {
+                abandonId(conflict, row, lockPosition);
             }
             if (conflict != null && counterPosition >= 0 && generatedId == 0 && plan.query() != null) {
                 // As in InnoDB, even a duplicate row of a query raises the counter.
@@ -186,6 +190,25 @@ final class Insertion {
             recordInsertion(row);
         }
         editor.finishRow();
+    }
+
+    /**
+     * Returns whether another row has the generated id. Nothing locks the id while the statement waits for a parent, a range
+     * or the disk. At the column's maximum, the counter itself repeats its value, as in InnoDB.
+     */
+    private boolean isTakenId(TableWrites.Conflict conflict) {
+        return generatedId != 0
+                && writes.getAutoIncrementCounter().isUsable(generatedId + 1)
+                && Arrays.stream(table.getColumnPositions(conflict.indexNumber()))
+                        .anyMatch(position -> position == counterPosition);
+    }
+
+    /** Restarts the statement, or throws error 1062. The statement did not name the other row, so it may neither change nor defer to it. */
+    private void abandonId(TableWrites.Conflict conflict, @Nullable Object[] row, int lockPosition) {
+        context.getTransaction().getLocks().releaseLocksAfter(lockPosition);
+        ids.discardReservations(row[counterPosition]);
+        context.restartForNewIds();
+        throw editor.createDuplicateError(conflict, row);
     }
 
     private boolean changesDuplicates() {

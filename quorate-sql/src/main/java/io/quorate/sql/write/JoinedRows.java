@@ -53,6 +53,7 @@ final class JoinedRows {
             targets.forEach(rows -> rows.addRow(row));
             return true;
         });
+        context.validateReads();
     }
 
     int getRowCount() {

@@ -64,7 +64,9 @@ final class RowSelector {
                 && !restriction.excludesKeys(context)) {
             throw createSafeUpdatesError();
         }
-        return read.lockRows(writes, context);
+        List<LockedRow> rows = read.lockRows(writes, context);
+        context.validateReads();
+        return rows;
     }
 
     static boolean hasSafeUpdates(ExecutionContext context) {
