@@ -4,6 +4,7 @@ import static io.quorate.importer.TestImport.executeOn;
 import static io.quorate.testing.SqlAssertions.executeSql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.quorate.base.OperationException;
 import io.quorate.cluster.Address;
@@ -12,6 +13,7 @@ import io.quorate.importer.source.SourceConnection;
 import io.quorate.importer.source.WriteFence;
 import io.quorate.testing.ClusterFixture;
 import io.quorate.testing.CommandResult;
+import io.quorate.testing.ExpectedFailure;
 import io.quorate.testing.MysqlServer;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -94,6 +96,21 @@ class ImportCompletionIT {
         assertRefused(app.runCommand("complete"), "SET PERSIST");
 
         app.runCommand("complete", "--allow-unpersisted-read-only").assertExitCode(0);
+    }
+
+    /** {@link MysqlServer} runs with {@code --no-defaults}, and so ignores persisted values. */
+    @Test
+    void keepsSourceWithoutOptionFilesReadOnly() throws Exception {
+        startAndFollow();
+        assertThat(app.readStatus().get("warnings").toString()).contains("--no-defaults");
+        executeOn(SOURCE, "SET PERSIST super_read_only = ON");
+        boolean isCompleted = app.runCommand("complete", "--wait").exitCode() == 0;
+        SOURCE.killAndRestart();
+        boolean isWritable = catchThrowable(() -> executeOn(SOURCE, "INSERT INTO app.items VALUES (3, 3)")) == null;
+
+        ExpectedFailure.assertStillFails(
+                "bug-no-defaults-source-is-writable",
+                () -> assertThat(isCompleted && isWritable).isFalse());
     }
 
     @Test

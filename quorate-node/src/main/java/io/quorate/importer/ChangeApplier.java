@@ -12,9 +12,12 @@ import io.quorate.schema.value.Binary;
 import io.quorate.store.Store;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import org.jspecify.annotations.Nullable;
@@ -94,13 +97,29 @@ final class ChangeApplier {
             }
         }
         for (Cascade cascade : cascades.listCascadesFrom(change.table())) {
-            Binary reference = change.cascades() ? cascade.findAffectedReference(change) : null;
-            if (reference != null && !isLeftToCopy(transaction, cascade.getChild())) {
-                for (Binary key : writer.beginCascade(cascade, reference)) {
-                    applyToChild(transaction, change, cascade, reference, key);
+            for (Binary reference : cascade.listAffectedReferences(change)) {
+                if (!isLeftToCopy(transaction, cascade.getChild())) {
+                    for (Binary key : sortChildKeys(cascade, writer.beginCascade(cascade, reference))) {
+                        applyToChild(transaction, change, cascade, reference, key);
+                    }
                 }
             }
         }
+    }
+
+    /** Returns the keys in InnoDB's order, if the order can matter. */
+    private Collection<Binary> sortChildKeys(Cascade cascade, Set<Binary> keys) {
+        if (!cascades.dependsOnRowOrder(cascade)) {
+            return keys;
+        }
+        Map<byte[], Binary> sortedKeys = new TreeMap<>(Arrays::compareUnsigned);
+        for (Binary key : keys) {
+            byte[] image = writer.readRow(cascade.getChild(), key);
+            if (image != null) {
+                sortedKeys.put(cascade.encodeScanKey(cascade.getChild().decodeRow(image)), key);
+            }
+        }
+        return sortedKeys.values();
     }
 
     /** An earlier cascade can have changed the row. In a table without a key, a change removes the last of the equal rows, so the loop repeats it. */
@@ -115,7 +134,7 @@ final class ChangeApplier {
                 image != null;
                 image = child.isKeyless() ? writer.readRow(child, key) : null) {
             @Nullable Object[] values = child.decodeRow(image);
-            if (!reference.equals(cascade.findReference(values))) {
+            if (!reference.equals(cascade.findReference(values)) || !cascade.matchesChild(change, values)) {
                 return;
             }
             SourceTransaction.Change derived = cascade.deriveChange(change, values);

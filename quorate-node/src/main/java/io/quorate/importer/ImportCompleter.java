@@ -82,7 +82,7 @@ final class ImportCompleter {
         List<SourceTable> finalTables = inspector.readUnchangedTables(context.tables());
         verifier.waitForChecks(fence.getFinalGtids());
         if (request.trustBinlog() && !inspector.mayOmitStatements(context.schema())) {
-            verifier.compareChangedKeylessTables();
+            verifier.compareUncheckedTables(connection, fence::checkReadOnly);
         } else {
             try (var _ = context.scope().beginWait(this::describeComparison)) {
                 verifier.compareAllRows(connection, fence::checkReadOnly);

@@ -42,7 +42,7 @@ record ImportProgress(
         }
     }
 
-    /** The rows that the transactions in {@code gtids} changed are compared, but for {@code changedKeylessTables}. */
+    /** The rows that the transactions in {@code gtids} changed are compared, but for {@code changedKeylessTables}. That stored list also has the tables of uncertain cascades. */
     record Verification(Scan scan, String gtids, List<String> changedKeylessTables) {}
 
     static ImportProgress startAt(String gtids) {

@@ -6,6 +6,7 @@ import io.quorate.importer.source.SourceTable;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Future;
+import java.util.function.Predicate;
 import java.util.function.ToLongBiFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -36,9 +37,15 @@ final class TableScanner {
 
     /** Continues the pass of the import's current state to its end. */
     void scanTables() {
+        scanTables(_ -> true);
+    }
+
+    void scanTables(Predicate<SourceTable> isScanned) {
         ImportProgress.Scan start = context.writer().getProgress().getScan();
         for (int index = start.tableIndex(); index < context.tables().size(); index++) {
-            scanTable(index, index == start.tableIndex() ? start.lastKeyValues() : null);
+            if (isScanned.test(context.tables().get(index))) {
+                scanTable(index, index == start.tableIndex() ? start.lastKeyValues() : null);
+            }
         }
         finishTasks(0);
     }

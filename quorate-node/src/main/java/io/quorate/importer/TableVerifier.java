@@ -2,7 +2,9 @@ package io.quorate.importer;
 
 import com.github.shyiko.mysql.binlog.GtidSet;
 import io.quorate.importer.source.SourceConnection;
+import io.quorate.importer.source.SourceTable;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Compares whole tables with the source. A difference ends the run. Thread-safe. */
 final class TableVerifier {
@@ -19,20 +21,28 @@ final class TableVerifier {
         new TableScanner(context, connection, precondition, this::compareChunk).scanTables();
     }
 
-    /** Synchronized because concurrent passes would share their progress. */
-    synchronized void compareAllRows(SourceConnection connection, Runnable precondition) {
-        context.scope().checkRunning();
-        context.writer().updateProgress(progress -> progress.withScan(ImportProgress.Scan.START));
-        compareRemainingRows(connection, precondition);
+    void compareAllRows(SourceConnection connection, Runnable precondition) {
+        compareTables(connection, precondition, _ -> true);
     }
 
-    void compareChangedKeylessTables() {
-        List<String> changedNames =
-                context.writer().getProgress().verification().changedKeylessTables();
-        context.workers()
-                .runTasks(
-                        context.tables().stream().filter(table -> changedNames.contains(table.getName())),
-                        keylessTables::compareTable);
+    /** Synchronized because concurrent passes would share their progress. */
+    private synchronized void compareTables(
+            SourceConnection connection, Runnable precondition, Predicate<SourceTable> isCompared) {
+        context.scope().checkRunning();
+        context.writer().updateProgress(progress -> progress.withScan(ImportProgress.Scan.START));
+        new TableScanner(context, connection, precondition, this::compareChunk).scanTables(isCompared);
+    }
+
+    /** Compares the changed tables that {@link ChangeChecker} cannot check row by row. */
+    void compareUncheckedTables(SourceConnection connection, Runnable precondition) {
+        ImportProgress.Verification verification =
+                context.writer().getProgress().verification();
+        List<String> changedNames = verification.changedKeylessTables();
+        if (!changedNames.isEmpty()) {
+            compareTables(connection, precondition, table -> changedNames.contains(table.getName()));
+            // The status keeps the row count of the whole pass.
+            context.writer().updateProgress(progress -> progress.withScan(verification.scan()));
+        }
     }
 
     /** Waits until {@link ChangeChecker} has compared the rows that the transactions {@code gtids} changed. */

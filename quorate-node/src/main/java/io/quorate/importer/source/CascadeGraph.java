@@ -5,6 +5,7 @@ import io.quorate.schema.ForeignKey;
 import io.quorate.schema.ForeignKeyLink;
 import io.quorate.schema.TableDefinition;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -27,6 +29,7 @@ public final class CascadeGraph {
     private final Map<SourceTable, List<Cascade>> cascadesByParent;
     private final Map<SourceTable, List<Cascade>> cascadesByChild;
     private final Map<SourceTable, Set<SourceTable>> relaysByChild = new HashMap<>();
+    private final Map<Cascade, Boolean> rowOrderDependencies = new ConcurrentHashMap<>();
 
     /** Each parent of a cascade must be among {@code tables}. */
     public CascadeGraph(List<SourceTable> tables) {
@@ -35,6 +38,7 @@ public final class CascadeGraph {
                 .flatMap(child -> child.getDefinition().foreignKeys().stream()
                         .filter(ForeignKey::changesChildRows)
                         .map(key -> new Cascade(key, findParent(key, tables).orElseThrow(), child)))
+                .sorted(Cascade.EXECUTION_ORDER)
                 .toList();
         cascadesByParent = cascades.stream().collect(Collectors.groupingBy(Cascade::getParent));
         cascadesByChild = cascades.stream().collect(Collectors.groupingBy(Cascade::getChild));
@@ -91,12 +95,64 @@ public final class CascadeGraph {
                 .findFirst();
     }
 
+    /** Returns them in the order in which InnoDB runs them. */
     public List<Cascade> listCascadesFrom(SourceTable parent) {
         return cascadesByParent.getOrDefault(parent, List.of());
     }
 
     public List<Cascade> listCascadesTo(SourceTable child) {
         return cascadesByChild.getOrDefault(child, List.of());
+    }
+
+    /** Returns the cascades that {@code cascades} can trigger, directly or not. */
+    Set<Cascade> listSuccessors(Collection<Cascade> cascades) {
+        Set<Cascade> successors = new HashSet<>();
+        Deque<Cascade> pending = new ArrayDeque<>(cascades);
+        while (!pending.isEmpty()) {
+            Cascade previous = pending.removeFirst();
+            listCascadesFrom(previous.getChild()).stream()
+                    .filter(next -> previous.canTrigger(next) && successors.add(next))
+                    .forEach(pending::add);
+        }
+        return successors;
+    }
+
+    /** Returns those of {@code cascades} whose effect on a row can depend on whether another of them has changed it first. */
+    List<Cascade> listConflicting(Set<Cascade> cascades) {
+        return cascades.stream()
+                .filter(cascade -> listCascadesTo(cascade.getChild()).stream()
+                        .filter(other -> !other.equals(cascade) && cascades.contains(other))
+                        .anyMatch(other -> interferesWith(cascade, other) || interferesWith(other, cascade)))
+                .toList();
+    }
+
+    private boolean interferesWith(Cascade cascade, Cascade other) {
+        return cascade.assignsColumnOf(other)
+                || listCascadesFrom(cascade.getChild()).stream()
+                        .anyMatch(next -> !next.equals(cascade) && cascade.assignsColumnOf(next));
+    }
+
+    /** Returns whether the result can depend on the order in which {@code cascade} visits its child rows. */
+    public boolean dependsOnRowOrder(Cascade cascade) {
+        return rowOrderDependencies.computeIfAbsent(cascade, _ -> {
+            Set<Cascade> cascades = listSuccessors(List.of(cascade));
+            cascades.add(cascade);
+            return !listConflicting(cascades).isEmpty();
+        });
+    }
+
+    /** Describes each cascade whose {@link CharPadding} is unknown, because ROW_FORMAT=REDUNDANT pads to the longest value. */
+    List<String> listPaddingProblems(Set<String> redundantTableNames) {
+        return tables.stream()
+                .flatMap(table -> listCascadesTo(table).stream())
+                .filter(cascade -> cascade.dependsOnPadding(true))
+                .flatMap(cascade -> Stream.of(
+                        cascade.getParent().getName(), cascade.getChild().getName()))
+                .filter(redundantTableNames::contains)
+                .map(name ->
+                        "table %s has ROW_FORMAT=REDUNDANT and a cascade between CHAR and VARCHAR, expected ROW_FORMAT=DYNAMIC"
+                                .formatted(name))
+                .toList();
     }
 
     public boolean hasRelay(SourceTable child) {

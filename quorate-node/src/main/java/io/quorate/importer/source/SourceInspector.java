@@ -74,6 +74,9 @@ public final class SourceInspector {
         checkSettings();
         checkPrivileges();
         findMissingLockPrivilege().ifPresent(problems::add);
+        if (problems.isEmpty()) {
+            WriteFence.findRestartWarning(connection).ifPresent(warnings::add);
+        }
         String gtids = connection.readExecutedGtids().toString();
         String collationName = listSchemaRows("DEFAULT_COLLATION_NAME", "SCHEMATA", "SCHEMA_NAME").stream()
                 .map(List::getFirst)
@@ -111,11 +114,20 @@ public final class SourceInspector {
             }
         });
         throwProblems();
-        List<SourceSchema.Table> sortedTables = new CascadeGraph(parsedTables)
-                .sortTables().stream()
-                        .map(table -> tables.get(parsedTables.indexOf(table)))
-                        .toList();
+        CascadeGraph cascades = new CascadeGraph(parsedTables);
+        problems.addAll(cascades.listPaddingProblems(listRedundantTableNames()));
+        throwProblems();
+        List<SourceSchema.Table> sortedTables = cascades.sortTables().stream()
+                .map(table -> tables.get(parsedTables.indexOf(table)))
+                .toList();
         return new SourceSchema(database, collation.orElseThrow(), gtids, sortedTables, warnings, request.jsonAsText());
+    }
+
+    private Set<String> listRedundantTableNames() {
+        return listSchemaRows("TABLE_NAME, IFNULL(ROW_FORMAT, '')", "TABLES", "TABLE_SCHEMA").stream()
+                .filter(row -> row.get(1).equals("Redundant"))
+                .map(List::getFirst)
+                .collect(Collectors.toSet());
     }
 
     /** Throws {@link ImportException} with every setting and missing privilege that prevents a started import. */

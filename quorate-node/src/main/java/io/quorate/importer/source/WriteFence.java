@@ -68,6 +68,18 @@ public final class WriteFence {
         return OperationException.ofRefusal("cannot complete the import: " + reason);
     }
 
+    /** Returns a warning unless a setting shows that the source has read an option file, and so reads its persisted values too. */
+    static Optional<String> findRestartWarning(SourceConnection connection) {
+        boolean hasReadFile = !connection.queryRows("""
+                SELECT 1 FROM performance_schema.variables_info
+                WHERE VARIABLE_SOURCE IN ('GLOBAL', 'SERVER', 'EXPLICIT', 'EXTRA', 'USER', 'PERSISTED') LIMIT 1""").isEmpty();
+        return hasReadFile
+                ? Optional.empty()
+                : Optional.of(
+                        "the source has no setting from an option file. If it runs with --no-defaults, it ignores"
+                                + " SET PERSIST and takes writes after a restart; add --super-read-only to its command before the completion");
+    }
+
     private ReadOnlySetting readSetting() {
         List<List<String>> rows = connection.queryRows("""
                 SELECT VARIABLE_SOURCE, SET_TIME FROM performance_schema.variables_info
