@@ -7,6 +7,10 @@ import java.util.UUID;
 
 /** Detects that the source of an import is a replica of the target group, as after the way back from an earlier import. */
 public final class ReverseReplication {
+    private static final int WILD_DO_TABLE_COLUMN = 16;
+    private static final int SOURCE_UUID_COLUMN = 40;
+    private static final int CHANNEL_NAME_COLUMN = 55;
+
     private ReverseReplication() {}
 
     /**
@@ -16,13 +20,18 @@ public final class ReverseReplication {
      * @param groupSources the GTID sources of the group and its ancestors
      */
     public static void checkAbsent(SourceConnection connection, String database, List<UUID> groupSources) {
-        for (List<String> channel : connection.queryRows(
-                "SELECT CHANNEL_NAME, SOURCE_UUID FROM performance_schema.replication_connection_status")) {
-            if (groupSources.stream().anyMatch(source -> source.toString().equals(channel.get(1)))
-                    && !excludesDatabase(connection, channel.getFirst(), database)) {
+        if (!new SourceInspector(connection, database).canReadReplicaStatus()) {
+            // The inspection reports the missing privilege, together with all other problems.
+            return;
+        }
+        for (List<String> channel : connection.queryRows("SHOW REPLICA STATUS")) {
+            String channelName = channel.get(CHANNEL_NAME_COLUMN);
+            if (groupSources.stream().anyMatch(source -> source.toString().equals(channel.get(SOURCE_UUID_COLUMN)))
+                    && (channel.get(WILD_DO_TABLE_COLUMN).isEmpty()
+                            || !excludesDatabase(connection, channelName, database))) {
                 throw new ImportException(
                         "the source replicates from this group, so dropping database %s in the group, or cancelling its import, would drop it on the source too; first run STOP REPLICA FOR CHANNEL %2$s; RESET REPLICA ALL FOR CHANNEL %2$s there"
-                                .formatted(database, quoteString(channel.getFirst())));
+                                .formatted(database, quoteString(channelName)));
             }
         }
     }

@@ -137,6 +137,10 @@ public final class SourceInspector {
         throwProblems();
     }
 
+    boolean canReadReplicaStatus() {
+        return privileges.contains("REPLICATION CLIENT") && getVersion() >= MIN_VERSION;
+    }
+
     /** Returns whether the source filters its binary log, or did when {@code schema} was read. Call {@link #checkServer} first. */
     public boolean mayOmitStatements(SourceSchema schema) {
         return warnings.contains(FILTER_WARNING) || schema.warnings().contains(FILTER_WARNING);
