@@ -134,3 +134,5 @@ If a postponed migration was submitted at version 1 and got `complete` below ver
 Rolling upgrades start from 0.3.0, so `RollingUpgradeIT` runs that release. Two of its tests needed a running node of 0.2.0, and are deleted: the refusal of a
 migration that such a primary would round, and a recovery by such a node, which reports no generation. The remaining test now expects the binary log and the role
 `replication` to work before the raise, as they do at version 4.
+
+From version 5 the tables record the [applied epoch](bugs/bug-uncommitted-tail-hides-old-logs.md), which a node's report carries if its log ends in an earlier one.

@@ -15,7 +15,8 @@ The rule never delays a correct promotion, because the most received log of a su
 **Rejected.** Continuing automatically from the newest tables: an unreachable node may have newer ones, or the current log. Storing the epoch of the applied entry:
 rolled-back nodes use the same epochs again, so equal positions would prove nothing.
 
-**Limit.** The evidence must be reachable at the promotion. If a whole sufficient set lost both its logs and its tables' newer state, or an old log has an uncommitted
-tail as long as the tables, only a consistency check finds the difference. P1 tolerates one rolled-back machine.
+**Limit.** The evidence must be reachable at the promotion. If a whole sufficient set lost both its logs and its tables' newer state,
+only a consistency check finds the difference. P1 tolerates one rolled-back machine. An
+[uncommitted tail](bug-uncommitted-tail-hides-old-logs.md) later needed the applied epoch after all.
 
 **Tests.** `OldLogScenarioTest`, all of whose scenarios fail without the fix, three of them at the new invariant "a primary reuses an index that it has applied".

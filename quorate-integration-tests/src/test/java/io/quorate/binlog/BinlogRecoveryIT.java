@@ -1,16 +1,21 @@
 package io.quorate.binlog;
 
+import static io.quorate.testing.SqlAssertions.executeSql;
 import static io.quorate.testing.SqlAssertions.queryColumn;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.quorate.cluster.Address;
+import io.quorate.cluster.admin.NodeStatus;
 import io.quorate.schema.value.GtidSet;
 import io.quorate.testing.BinlogPosition;
 import io.quorate.testing.ClusterFixture;
 import io.quorate.testing.Polling;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -51,6 +56,35 @@ class BinlogRecoveryIT {
                         event -> assertThat(event.containsText("later")).isTrue());
         assertThatThrownBy(new EventReader(cluster, address).requestGtids(discardedGtids, true)::readTransactions)
                 .hasMessageContaining("has discarded");
+    }
+
+    @Test
+    void givesUncommittedEntriesTheNewSourceAndKeepsCommittedGtidsAcrossACrash() throws Exception {
+        cluster.executeSql("g1", "CREATE DATABASE shop", "CREATE TABLE shop.orders (id INT PRIMARY KEY)");
+        String survivor = cluster.waitForPrimary("g1");
+        List<String> replicas = cluster.listReplicas("g1");
+        String committedGtids;
+        try (Connection connection = cluster.connectToNode(survivor)) {
+            committedGtids = BinlogPosition.read(connection).gtids();
+            replicas.forEach(id -> cluster.getProcess(id).pause());
+            assertThatThrownBy(() -> executeSql(connection, "INSERT INTO shop.orders VALUES (1)"))
+                    .isInstanceOf(SQLException.class);
+        }
+        NodeStatus status = cluster.getCluster()
+                .getClient()
+                .getAdminClient()
+                .findStatus(cluster.getConfig().getNode(survivor).httpAddress(), Polling.TIMEOUT)
+                .orElseThrow();
+        cluster.getConfig()
+                .listNodes()
+                .forEach(node -> cluster.getProcess(node.id()).kill());
+        cluster.startProcess(survivor);
+        cluster.runJsonCommand("group", "recover", "g1", "--from", survivor, "--accept-data-loss", "--single-copy");
+
+        GtidSet recovered = GtidSet.parse(readGtids());
+        UUID oldSource = GtidSet.parse(committedGtids).listSources().getFirst();
+        assertThat(GtidSet.parse(committedGtids).subtract(recovered)).hasToString("");
+        assertThat(recovered.getIntervals(oldSource)).isEqualTo(Map.of(1L, status.commitIndex()));
     }
 
     private String readGtids() throws SQLException {

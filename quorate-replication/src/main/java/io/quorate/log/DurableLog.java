@@ -2,6 +2,7 @@ package io.quorate.log;
 
 import io.quorate.replication.DurableState;
 import io.quorate.replication.LogEntry;
+import io.quorate.replication.LogPosition;
 import io.quorate.replication.LogStorage;
 import io.quorate.replication.budget.RetainedLog;
 import java.util.ArrayList;
@@ -23,6 +24,7 @@ public final class DurableLog implements LogStorage, RetainedLog, AutoCloseable 
     private final TailCache cache;
     private final EntryLoader loader;
     private final LogWriter writer;
+    private final CommitPositionFile commitPositionFile;
     private List<LogWriter.Change> pendingChanges = new ArrayList<>();
     private List<LogEntry> pendingEntries = new ArrayList<>();
     /** Counts truncations and resets, after which an earlier fsync says nothing about the entry at an index. */
@@ -46,6 +48,7 @@ public final class DurableLog implements LogStorage, RetainedLog, AutoCloseable 
         this.replicationExecutor = replicationExecutor;
         this.listener = listener;
         chain = files.getChain();
+        commitPositionFile = new CommitPositionFile(files.getDirectory());
         durableIndex = chain.getLastIndex();
         cache = new TailCache(files.getSettings().cacheBytes(), chain.getLastIndex());
         loader = new EntryLoader(files.getSegmentOpener(), chain::getSegments, replicationExecutor, listener);
@@ -89,6 +92,11 @@ public final class DurableLog implements LogStorage, RetainedLog, AutoCloseable 
         setDurableIndex(0);
         cache.resetCache(baseIndex);
         removeEntries(() -> chain.resetLog(baseIndex));
+    }
+
+    @Override
+    public void recordCommitPosition(LogPosition position) {
+        commitPositionFile.recordPosition(position);
     }
 
     @Override
@@ -201,6 +209,7 @@ public final class DurableLog implements LogStorage, RetainedLog, AutoCloseable 
     /** Stops the background threads. Changes whose sync has not completed may be lost. */
     @Override
     public void close() {
+        commitPositionFile.close();
         loader.close();
         writer.close();
     }

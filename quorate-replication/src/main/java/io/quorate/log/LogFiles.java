@@ -28,6 +28,7 @@ public final class LogFiles implements Closeable {
     /** Where and how a log is stored. */
     public record Location(Path directory, Path witnessPath, LogSettings settings, FileOpener opener) {}
 
+    private final Path directory;
     private final LogSettings settings;
     private final Path fullScanMarker;
     private final Path restoreMarker;
@@ -62,7 +63,7 @@ public final class LogFiles implements Closeable {
      * @param appliedIndex the durable applied index of the tables, or empty if they are empty, lost or damaged
      */
     public LogFiles(Location location, OptionalLong appliedIndex) throws IOException {
-        Path directory = Files.createDirectories(location.directory());
+        directory = Files.createDirectories(location.directory());
         location.opener().syncDirectory(directory.resolve(".."));
         settings = location.settings();
         segmentOpener = DirectIo.wrapOpener(location.opener(), directory);
@@ -98,8 +99,13 @@ public final class LogFiles implements Closeable {
         if (condition != DiskCondition.EMPTY) {
             witness = DiskWitness.create(witnessPath, saved, chain.getChangeCounter());
         }
-        recoveredState =
-                new RecoveredState(state, scan.getLastIndex(), scan.getControlEntries(), appliedIndex.orElse(0));
+        recoveredState = new RecoveredState(
+                state,
+                scan.getLastIndex(),
+                scan.getControlEntries(),
+                appliedIndex.orElse(0),
+                0,
+                CommitPositionFile.readPosition(directory));
         Files.deleteIfExists(fullScanMarker);
         Files.deleteIfExists(restoreMarker);
     }
@@ -182,6 +188,10 @@ public final class LogFiles implements Closeable {
 
     public LogSettings getSettings() {
         return settings;
+    }
+
+    Path getDirectory() {
+        return directory;
     }
 
     FileOpener getSegmentOpener() {

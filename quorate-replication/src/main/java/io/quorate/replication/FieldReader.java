@@ -46,6 +46,10 @@ public final class FieldReader {
         return new MalformedDataException("cannot decode " + formatName + ": " + reason);
     }
 
+    public boolean hasRemaining() {
+        return input.hasRemaining();
+    }
+
     public byte readByte() {
         return input.get();
     }

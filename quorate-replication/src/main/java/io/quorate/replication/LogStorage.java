@@ -28,6 +28,9 @@ public interface LogStorage {
     /** Removes every entry. The next appended entry has index {@code baseIndex + 1}. */
     void resetLog(long baseIndex);
 
+    /** Remembers the last committed position for the next start, outside the call order. A crash may lose it. */
+    default void recordCommitPosition(LogPosition position) {}
+
     /** Replaces the saved state atomically. */
     void saveState(DurableState state);
 

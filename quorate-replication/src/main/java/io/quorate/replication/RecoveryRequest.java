@@ -14,7 +14,7 @@ public record RecoveryRequest(Instant time, Map<NodeId, String> descriptors, Lin
     /** Records in the successor's log which group it continues. */
     @FunctionalInterface
     public interface LineageEncoder {
-        /** Returns the payloads of the successor's first entries. It keeps those of {@code groupId} up to {@code lastIndex}. */
+        /** Returns the payloads of the successor's first entries. The entries up to {@code lastIndex} are those that {@code groupId} has committed, and later ones belong to the successor. */
         List<byte[]> encodeEntries(long groupId, long lastIndex);
     }
 }

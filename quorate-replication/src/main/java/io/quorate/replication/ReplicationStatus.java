@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param logStalled whether an fsync of the log has been pending for longer than the stall timeout
  * @param replicas the other members as the primary sees them; empty on any other node
  * @param problem why this node has no primary, if it knows
+ * @param appliedEpoch see {@link io.quorate.replication.message.NodeReport#appliedEpoch}
+ * @param hasGenerationNotice whether a peer has reported that its cluster file names a later generation
  */
 public record ReplicationStatus(
         long groupId,
@@ -25,7 +27,9 @@ public record ReplicationStatus(
         long appliedIndex,
         Membership membership,
         List<ReplicaStatus> replicas,
-        @Nullable String problem) {
+        @Nullable String problem,
+        long appliedEpoch,
+        boolean hasGenerationNotice) {
 
     /** The last report of one replica. Its values are unknown or outdated unless it is {@code reachable}. */
     public record ReplicaStatus(

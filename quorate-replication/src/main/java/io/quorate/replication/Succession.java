@@ -46,6 +46,11 @@ public final class Succession {
         return epoch % EPOCH_RANGE_SIZE == 0;
     }
 
+    /** Returns the epoch that the group in {@code epoch} had before its first promotion. */
+    public static long computeFirstEpoch(long epoch) {
+        return epoch - epoch % EPOCH_RANGE_SIZE;
+    }
+
     /** Returns whether a group in {@code epoch} succeeds another group in {@code otherEpoch}. */
     public static boolean isSuccessor(long epoch, long otherEpoch) {
         return epoch / EPOCH_RANGE_SIZE > otherEpoch / EPOCH_RANGE_SIZE;

@@ -137,9 +137,7 @@ final class BinlogDump implements BinlogCursor.Listener {
         if (!target.isOpen()) {
             throw new SqlException(ErrorCode.QUERY_INTERRUPTED, "The connection was closed");
         }
-        if (source.groupId().getAsLong() != groupId) {
-            throw new SqlException(ErrorCode.WRITE_REFUSED, "The group was recovered; connect again");
-        }
+        requireSameGroup();
         try {
             source.checkReadable();
             readableDeadline = Deadline.after(UNREADABLE_TIMEOUT);
@@ -155,6 +153,13 @@ final class BinlogDump implements BinlogCursor.Listener {
         }
     }
 
+    /** A recovery commits entries under another source than the cursor knows. */
+    private void requireSameGroup() {
+        if (source.groupId().getAsLong() != groupId) {
+            throw new SqlException(ErrorCode.WRITE_REFUSED, "The group was recovered; connect again");
+        }
+    }
+
     @Override
     public void onFileStart() {
         skipsTransaction = false;
@@ -166,6 +171,7 @@ final class BinlogDump implements BinlogCursor.Listener {
 
     @Override
     public void onTransactionStart(UUID gtidSource, long number, Change change) {
+        requireSameGroup();
         GtidSet gtids = request.gtids();
         skipsTransaction = gtids != null && gtids.contains(gtidSource, number);
         startAtRequestedPosition(false);

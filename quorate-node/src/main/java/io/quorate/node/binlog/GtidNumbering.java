@@ -4,12 +4,14 @@ import io.quorate.schema.value.GtidSet;
 import io.quorate.store.LogHistory;
 import io.quorate.store.payload.Ancestor;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.UUID;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
- * Assigns GTIDs to log entries. The source follows from the id of the group that logged an entry. The number is its
+ * Assigns GTIDs to log entries. The source follows from the id of the group that committed an entry. The number is its
  * index, plus one for each additional statement of the earlier entries, because a GTID can have only one DDL statement.
  *
  * @param ancestors oldest first
@@ -75,6 +77,44 @@ record GtidNumbering(long groupId, List<Ancestor> ancestors, NavigableMap<Long, 
             gtids.getIntervals(source)
                     .forEach((first, last) -> discarded.addInterval(source, Math.max(first, lastNumber + 1), last));
         }
+        LongStream.concat(
+                        listLineageSources().stream().flatMapToLong(source -> findLastNumber(gtids, source)),
+                        ancestors.stream()
+                                .filter(ancestor -> ancestor.groupId() == Ancestor.UNKNOWN_GROUP_ID)
+                                .mapToLong(ancestor -> getLastNumber(ancestor.lastIndex())))
+                .forEach(number -> addOtherSuccessors(gtids, number, discarded));
         return discarded;
+    }
+
+    /**
+     * Adds the GTIDs of the generations outside the lineage that continue it after {@code number}. A client may also
+     * read other groups, but each of their sources starts at 1 or continues another source outside the lineage.
+     */
+    private void addOtherSuccessors(GtidSet gtids, long number, GtidSet discarded) {
+        List<UUID> lineageSources = listLineageSources();
+        List<UUID> otherSources = gtids.listSources().stream()
+                .filter(source -> source.getLeastSignificantBits() == SOURCE_SUFFIX && !lineageSources.contains(source))
+                .toList();
+        List<UUID> successors = otherSources.stream()
+                .filter(source -> number > 0 && gtids.getIntervals(source).firstKey() == number + 1)
+                .toList();
+        long predecessorCount = otherSources.stream()
+                .flatMapToLong(source -> findLastNumber(gtids, source))
+                .filter(lastNumber -> lastNumber == number)
+                .count();
+        if (successors.size() > predecessorCount) {
+            successors.forEach(source ->
+                    gtids.getIntervals(source).forEach((first, last) -> discarded.addInterval(source, first, last)));
+        }
+    }
+
+    private List<UUID> listLineageSources() {
+        return Stream.concat(ancestors.stream().map(Ancestor::groupId), Stream.of(groupId))
+                .map(GtidNumbering::toSource)
+                .toList();
+    }
+
+    private static LongStream findLastNumber(GtidSet gtids, UUID source) {
+        return Stream.ofNullable(gtids.getIntervals(source).lastEntry()).mapToLong(Map.Entry::getValue);
     }
 }

@@ -68,6 +68,7 @@ final class BackgroundCheck {
         }
         boolean isGateOpen = earlyPassGate.isOpen();
         runner.endDisputeOfSoleVoter();
+        runner.endRepairOfPreviousGeneration();
         Map<String, Long> requiredIndexes = listRequiredIndexes();
         if (!requiredIndexes.isEmpty() && runUnpacedSteps(requiredIndexes)) {
             return;

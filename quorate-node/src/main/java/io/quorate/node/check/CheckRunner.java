@@ -196,6 +196,14 @@ final class CheckRunner {
         }
     }
 
+    /** The pending members of a recovery or a restore copy one node, so no earlier choice of a copy applies to them. */
+    void endRepairOfPreviousGeneration() {
+        if (context.replica().getMembership().hasPendingMembers()
+                && CheckState.readState(context.store()).reference() != null) {
+            updateState(state -> state.withReference(null));
+        }
+    }
+
     private void reportNewFindings(OpenFindings previous, OpenFindings current) {
         for (Finding finding : current.findings()) {
             if (previous.findings().stream().noneMatch(finding::isSameCondition)) {

@@ -50,6 +50,7 @@ public final class IdentityMonitor implements AutoCloseable {
     private final ClusterFileWatcher clusterFile;
     private final GroupNameRecord nameRecord;
     private final GroupNameMarker nameMarker;
+    private final RecoveredGenerationMarker generationMarker;
     private final LocalIdentity identity;
     private final ServingPolicy policy;
     private volatile GroupSelection selection = GroupSelection.NONE;
@@ -64,7 +65,8 @@ public final class IdentityMonitor implements AutoCloseable {
         nameRecord = GroupNameRecord.open(node.store());
         nameMarker = new GroupNameMarker(config.dataDirectory());
         GroupConfig group = cluster.getGroup(config.group());
-        identity = new LocalIdentity(group, node.groupId(), this::findStoredName);
+        generationMarker = new RecoveredGenerationMarker(config.dataDirectory());
+        identity = new LocalIdentity(group, node.groupId(), this::findStoredName, generationMarker.getGeneration());
         policy = new ServingPolicy(group.nodes().size() > 1
                 && isRestartedSoleMember(node.replica().fetchStatus().join()));
     }
@@ -128,6 +130,7 @@ public final class IdentityMonitor implements AutoCloseable {
                 .filter(group -> group.name().equals(config.group()))
                 .forEach(identity::setGroup);
         updateSelection();
+        generationMarker.saveGeneration(identity.findUnrecordedGeneration());
         saveGroupName();
     }
 
@@ -149,12 +152,12 @@ public final class IdentityMonitor implements AutoCloseable {
         ServingPolicy.Decision decision = policy.decide(snapshot, own);
         // The other nodes can take a second to answer, so a refusal that needs no answer takes effect first.
         if (decision.refusal() != null) {
-            publishDecision(snapshot.groupId(), decision);
+            publishDecision(snapshot, decision);
         }
         // A replica relies on its primary's checks.
         boolean isFollowing =
                 status.roleState().role() == Role.REPLICA && status.roleState().primary() != null;
-        if (!isFollowing && policy.needsStatuses(snapshot.group(), own)) {
+        if (!isFollowing && (status.hasGenerationNotice() || policy.needsStatuses(snapshot.group(), own))) {
             List<NodeStatus> statuses = readStatuses(snapshot.group(), status);
             policy.recordAnswers(
                     snapshot.group(),
@@ -164,7 +167,7 @@ public final class IdentityMonitor implements AutoCloseable {
                     .map(GenerationReport::fromStatus)
                     .forEach(policy::recordPrimary);
         }
-        publishDecision(snapshot.groupId(), policy.decide(snapshot, own));
+        publishDecision(snapshot, policy.decide(snapshot, own));
     }
 
     private List<NodeStatus> readStatuses(GroupConfig group, ReplicationStatus status) {
@@ -184,12 +187,16 @@ public final class IdentityMonitor implements AutoCloseable {
         return client.readStatuses(group.name(), others);
     }
 
-    private void publishDecision(long groupId, ServingPolicy.Decision decision) {
+    private void publishDecision(LocalIdentity.Snapshot snapshot, ServingPolicy.Decision decision) {
         GenerationId named = decision.namedGeneration();
         identity.setReportedGeneration(named);
+        GenerationId listed = snapshot.findGeneration();
         GroupSelection next = new GroupSelection(
-                named == null ? DurableState.NO_GROUP : HexFormat.fromHexDigitsToLong(named.groupId()),
-                groupId,
+                parseGroupId(named),
+                named == null ? 0 : named.number(),
+                parseGroupId(listed),
+                listed == null ? 0 : listed.number(),
+                snapshot.groupId(),
                 decision.refusal());
         if (!Objects.equals(next.refusal(), selection.refusal())) {
             LOG.warn(
@@ -201,6 +208,10 @@ public final class IdentityMonitor implements AutoCloseable {
             node.replica().setGroupSelection(next).join();
             selection = next;
         }
+    }
+
+    private static long parseGroupId(@Nullable GenerationId generation) {
+        return generation == null ? DurableState.NO_GROUP : HexFormat.fromHexDigitsToLong(generation.groupId());
     }
 
     private @Nullable String findStoredName(long groupId) {

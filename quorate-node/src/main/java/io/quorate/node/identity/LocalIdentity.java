@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class LocalIdentity {
     /**
      * @param name the group to which the data belongs, which is not {@code group} if the node has moved with its data
-     * @param group the node's group in the cluster file, with the generation of a later recovery by this process
+     * @param group the node's group in the cluster file, with the generation of a later recovery from this node
      */
     record Snapshot(long groupId, String name, GroupConfig group) {
         boolean hasMoved() {
@@ -26,10 +26,14 @@ final class LocalIdentity {
         }
 
         @Nullable
+        GenerationId findGeneration() {
+            return hasMoved() ? null : group.generation();
+        }
+
+        @Nullable
         String formatGeneration() {
-            return hasMoved() || group.generation() == null
-                    ? null
-                    : group.generation().toString();
+            GenerationId generation = findGeneration();
+            return generation == null ? null : generation.toString();
         }
     }
 
@@ -40,11 +44,23 @@ final class LocalIdentity {
     private @Nullable GenerationId reportedGeneration;
     private @Nullable GenerationId recoveredGeneration;
 
-    LocalIdentity(GroupConfig group, LongSupplier groupIdReader, LongFunction<@Nullable String> storedNameReader) {
+    LocalIdentity(
+            GroupConfig group,
+            LongSupplier groupIdReader,
+            LongFunction<@Nullable String> storedNameReader,
+            @Nullable GenerationId savedGeneration) {
         this.group = group;
         this.groupIdReader = groupIdReader;
         this.storedNameReader = storedNameReader;
         lastGroupId = groupIdReader.getAsLong();
+        if (savedGeneration != null && savedGeneration.groupId().equals(NodeStatus.formatGroupId(lastGroupId))) {
+            recoveredGeneration = savedGeneration;
+        }
+    }
+
+    /** Returns the generation of a recovery from this node while the cluster file lacks it. The first needs no record. */
+    synchronized @Nullable GenerationId findUnrecordedGeneration() {
+        return recoveredGeneration != null && recoveredGeneration.number() > 1 ? recoveredGeneration : null;
     }
 
     synchronized void setGroup(GroupConfig newGroup) {

@@ -102,14 +102,14 @@ final class ServingPolicy {
     }
 
     private static String describeReplacement(GenerationReport own, GenerationChoice choice) {
-        return ("the group was recovered or restored without node %s: it holds group_id=%s, expected group_id=%s; stop it, move "
-                        + "its data directory away and start it, or copy the current cluster file to its host if that is outdated")
+        return ("the group was recovered or restored without node %s: it holds group_id=%s, expected group_id=%s; copy the "
+                        + "current cluster file to its host, and if that generation has a primary, stop the node, move its data directory away and start it")
                 .formatted(own.nodeId(), own.groupId(), choice.groupId());
     }
 
     private static String describeSoleMember(GroupConfig group, GenerationReport own) {
         return ("node %s has restarted as the only member of group %s, which may have been recovered again elsewhere; start a "
-                        + "majority of the cluster file's nodes, list only this node in the file, or run "
+                        + "majority of the cluster file's nodes, or if no other node holds later data, list only this node in the file or run "
                         + "'quorate group recover %2$s --from %1$s --accept-data-loss'")
                 .formatted(own.nodeId(), group.name());
     }

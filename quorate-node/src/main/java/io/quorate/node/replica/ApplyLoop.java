@@ -4,6 +4,7 @@ import io.quorate.migration.LocalBuilds;
 import io.quorate.migration.pacing.Pacer;
 import io.quorate.replication.EntryKind;
 import io.quorate.replication.LogEntry;
+import io.quorate.store.AppliedEpoch;
 import io.quorate.store.Applier;
 import io.quorate.store.ApplyExecutor;
 import io.quorate.store.ApplyResult;
@@ -384,6 +385,7 @@ public final class ApplyLoop implements ApplyExecutor, ApplyQueue, AutoCloseable
         if (entry.kind() == EntryKind.DATA) {
             return applier.apply(entry.index(), entry.payload());
         }
+        AppliedEpoch.recordEpoch(applier, entry.epoch());
         applier.skipEntry(entry.index());
         return ApplyResult.APPLIED;
     }

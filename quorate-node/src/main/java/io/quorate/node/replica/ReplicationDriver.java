@@ -32,6 +32,7 @@ import io.quorate.replication.message.Envelope;
 import io.quorate.replication.message.Message;
 import io.quorate.replication.protocol.ReplicationEngine;
 import io.quorate.replication.protocol.ReplicationProtocol;
+import io.quorate.store.AppliedEpoch;
 import io.quorate.store.GroupVersion;
 import io.quorate.store.Store;
 import java.security.SecureRandom;
@@ -122,7 +123,10 @@ public final class ReplicationDriver implements AutoCloseable {
 
     public ReplicationDriver(NodeConfig node, ReplicationSettings settings, Dependencies dependencies) {
         NodeId id = new NodeId(node.id());
-        RecoveredState recovered = dependencies.logFiles().getRecoveredState();
+        RecoveredState recovered = dependencies
+                .logFiles()
+                .getRecoveredState()
+                .withAppliedEpoch(AppliedEpoch.readEpoch(dependencies.store()));
         store = dependencies.store();
         applyLoop = dependencies.applyLoop();
         conditions = dependencies.conditions();

@@ -2,6 +2,7 @@ package io.quorate.node.warmup;
 
 import io.quorate.replication.DurableState;
 import io.quorate.replication.LogEntry;
+import io.quorate.replication.LogPosition;
 import io.quorate.replication.LogStorage;
 import io.quorate.replication.Membership;
 import io.quorate.replication.NodeId;
@@ -30,7 +31,7 @@ final class ScratchMember implements LogStorage, ReplicationListener {
         protocol = new ReplicationEngine(
                 id,
                 ReplicationSettings.DEFAULT,
-                new RecoveredState(DurableState.EMPTY, 0, List.of(), 0),
+                new RecoveredState(DurableState.EMPTY, 0, List.of(), 0, 0, LogPosition.ORIGIN),
                 this,
                 transport,
                 this,

@@ -39,6 +39,29 @@ class GtidNumberingTest {
     }
 
     @Test
+    void findsTheTransactionsOfGenerationsOutsideTheLineage() {
+        UUID sibling = GtidNumbering.toSource(3);
+
+        for (String keptGtids : List.of(OLD + ":11-22", OLD + ":11-18", OLD + ":11-22," + CURRENT + ":23-29")) {
+            long first = Long.parseLong(keptGtids.substring(keptGtids.length() - 2)) + 1;
+            String siblingGtids = sibling + ":" + first + "-40";
+            assertThat(NUMBERING.findDiscardedGtids(GtidSet.parse(keptGtids + "," + siblingGtids)))
+                    .hasToString(siblingGtids);
+        }
+        assertThat(NUMBERING.findDiscardedGtids(GtidSet.parse(sibling + ":11-40")))
+                .hasToString(sibling + ":11-40");
+    }
+
+    @Test
+    void ignoresTheTransactionsOfOtherGroupsAndServers() {
+        String otherGtids = "%s:1-22,%s:23-40,%s:23-30"
+                .formatted(GtidNumbering.toSource(3), GtidNumbering.toSource(4), new UUID(5, 5));
+
+        assertThat(NUMBERING.findDiscardedGtids(GtidSet.parse(OLD + ":11-22," + otherGtids)))
+                .hasToString("");
+    }
+
+    @Test
     void decodesItsOwnSets() {
         PacketWriter out = new PacketWriter();
         GtidCodec.writeSet(NUMBERING.listGtids(30), out);

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Node n1 holds the data of {@code groupId}. */
 class ServingPolicyTest {
@@ -24,8 +25,8 @@ class ServingPolicyTest {
 
     private final Map<Long, String> storedNames = new HashMap<>();
     private long groupId = OWN_ID;
-    private final LocalIdentity identity =
-            new LocalIdentity(createGroup(createId(1, OWN_ID), "n1", "n2", "n3"), () -> groupId, storedNames::get);
+    private final LocalIdentity identity = new LocalIdentity(
+            createGroup(createId(1, OWN_ID), "n1", "n2", "n3"), () -> groupId, storedNames::get, null);
     private ServingPolicy policy = new ServingPolicy(false);
 
     @Test
@@ -55,6 +56,19 @@ class ServingPolicyTest {
 
         setGeneration(createId(6, OTHER_ID));
         assertThat(findRefusal()).isNotNull();
+    }
+
+    @Test
+    void keepsUnrecordedRecoveryAcrossRestart(@TempDir Path directory) {
+        groupId = 0xC1;
+        assertThat(findRefusal()).isNull();
+        new RecoveredGenerationMarker(directory).saveGeneration(identity.findUnrecordedGeneration());
+
+        GenerationId saved = new RecoveredGenerationMarker(directory).getGeneration();
+        LocalIdentity restarted =
+                new LocalIdentity(createGroup(createId(1, OWN_ID), "n1"), () -> groupId, storedNames::get, saved);
+
+        assertThat(restarted.getSnapshot().group().generation()).isEqualTo(createId(2, 0xC1));
     }
 
     @Test

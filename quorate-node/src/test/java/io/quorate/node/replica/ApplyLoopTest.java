@@ -9,6 +9,7 @@ import io.quorate.base.SqlException;
 import io.quorate.migration.pacing.Pacer;
 import io.quorate.replication.EntryKind;
 import io.quorate.replication.LogEntry;
+import io.quorate.store.AppliedEpoch;
 import io.quorate.store.GroupVersion;
 import io.quorate.store.Store;
 import io.quorate.store.StoreOptions;
@@ -23,6 +24,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The test's thread plays the replication thread, over a log of entries without payloads. */
 @Timeout(120)
@@ -64,6 +67,22 @@ class ApplyLoopTest {
         assertThat(committed.join()).isNull();
         assertThat(store.getAppliedIndex()).isPositive();
         assertThat(uncommitted.join().getCode()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"V4, 0", "V5, 1"})
+    void recordsAppliedEpochFromGroupVersion5(GroupVersion version, long expectedEpoch) {
+        applyLoop
+                .submit(_ -> store.getApplier().apply(1, version.encodeEntry()))
+                .join();
+        CompletableFuture<SqlException> commit = addPendingCommit(2);
+        feeder.advanceCommitIndex(2);
+        replies.handleStepDown(2, "fenced");
+        feeder.queueEntries(0);
+
+        assertThat(commit.join()).isNull();
+        assertThat(store.getAppliedIndex()).isEqualTo(2);
+        assertThat(AppliedEpoch.readEpoch(store)).isEqualTo(expectedEpoch);
     }
 
     @Test

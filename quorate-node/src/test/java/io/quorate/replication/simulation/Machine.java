@@ -1,6 +1,7 @@
 package io.quorate.replication.simulation;
 
 import io.quorate.replication.DiskCondition;
+import io.quorate.replication.LogPosition;
 import io.quorate.replication.NodeId;
 import io.quorate.replication.ReplicationStatus;
 import io.quorate.replication.TrustState;
@@ -23,6 +24,7 @@ final class Machine {
     final NodeId id;
     LogImage durableLog = new LogImage();
     Tables durableTables = Tables.EMPTY;
+    LogPosition commitPosition = LogPosition.ORIGIN;
     SimulatedBuild build = SimulatedBuild.NONE;
     final Map<NodeId, SimulatedTransfer.Checkpoint> checkpoints = new HashMap<>();
     SimulatedTransfer.Download download;

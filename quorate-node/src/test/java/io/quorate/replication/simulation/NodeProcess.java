@@ -61,7 +61,9 @@ final class NodeProcess implements ReplicationListener, SimulatedPipeline.Host {
                 DurableState.decode(log.state.encode()),
                 log.getLastIndex(),
                 log.listControlEntries(),
-                machine.durableTables.appliedIndex());
+                machine.durableTables.appliedIndex(),
+                machine.durableTables.appliedEpoch(),
+                machine.commitPosition);
         protocol = new ReplicationEngine(
                 machine.id, SimulatedGroup.SETTINGS, recovered, storage, this::sendEnvelope, this, scheduler.random);
         pipeline = new SimulatedPipeline(machine.id, this, store, storage, protocol);

@@ -55,6 +55,42 @@ class OldLogScenarioTest extends GroupScenario {
         assertThat(n2.process.store.getAppliedIndex()).isGreaterThan(appliedIndex + 10);
     }
 
+    /** Leaves n1 with an uncommitted tail that is longer than the tables of the others, which are of a later epoch. */
+    private Map<Machine, LogImage> commitBesideLongTail() {
+        group.isolateMachines(n1);
+        submitWrites(n1, 50);
+        group.scheduler.runFor(20);
+        n1.crash();
+        Map<Machine, LogImage> logs = copyLogs(group.machines);
+        group.network.healLinks();
+        commitAndFlush(n2, n3, n4, n5);
+        assertThat(n1.durableLog.getLastIndex()).isGreaterThan(group.checker.getCommitIndex() + 10);
+        return logs;
+    }
+
+    @Test
+    void promotesNoNodeWhoseUncommittedTailIsLongerThanTheNewestTables() {
+        rebootWithLogs(commitBesideLongTail());
+
+        assertNoPromotion();
+        assertThat(n2.getStatus().problem()).contains("the logs were rolled back");
+        assertThat(recoverGroup(n2).outcome()).isEqualTo(COMPLETED);
+    }
+
+    @Test
+    void discardsUncommittedTailBelowOwnTablesInRecovery() {
+        Map<Machine, LogImage> logs = commitBesideLongTail();
+        n1.start();
+        commitAndFlush(n1, n2, n3, n4, n5);
+        long appliedIndex = n1.durableTables.appliedIndex();
+        rebootWithLogs(logs);
+        assertNoPromotion();
+
+        assertThat(recoverGroup(n1).outcome()).isEqualTo(COMPLETED);
+
+        assertThat(n1.getStatus().baseIndex()).isEqualTo(appliedIndex);
+    }
+
     @Test
     void startsNoEpochAfterNominationByEarlierRelease() {
         Map<Machine, LogImage> logs = copyLogs(group.machines);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.replication.DurableState;
 import io.quorate.replication.GroupSelection;
+import io.quorate.replication.NodeId;
 import io.quorate.replication.OperationResult;
 import io.quorate.replication.Role;
 import io.quorate.replication.TrustState;
@@ -11,6 +12,8 @@ import io.quorate.replication.message.Envelope;
 import io.quorate.replication.message.Message;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The operator's choice between the identities of a group. */
 class RetirementScenarioTest extends GroupScenario {
@@ -47,7 +50,7 @@ class RetirementScenarioTest extends GroupScenario {
         long namedGroupId = getGroupId(n2);
         Envelope foreignProbe = new Envelope(namedGroupId + 2, 9_000_001, new Message.Probe(1));
 
-        setSelection(n2, new GroupSelection(namedGroupId, namedGroupId, null));
+        setSelection(n2, nameGeneration(1, namedGroupId));
         deliverMessage(n2, foreignProbe);
         assertThat(n2.getStatus().problem()).isNull();
 
@@ -63,14 +66,94 @@ class RetirementScenarioTest extends GroupScenario {
         n5.eraseDisk();
         group.isolateMachines(n5);
         n5.start();
-        setSelection(n5, new GroupSelection(groupId + 2, DurableState.NO_GROUP, null));
+        setSelection(n5, nameGeneration(1, groupId + 2));
 
         group.network.healLinks();
         group.scheduler.runFor(10_000);
         assertThat(n5.getStatus().groupId()).isEqualTo(DurableState.NO_GROUP);
 
-        setSelection(n5, new GroupSelection(groupId, DurableState.NO_GROUP, null));
+        setSelection(n5, nameGeneration(1, groupId));
         assertThat(n5.getStatus().groupId()).isEqualTo(groupId);
+    }
+
+    @Test
+    void stopsOldMajorityThatReachesOnlyNamedSuccessor() {
+        group.isolateMachines(n4);
+        recoverGroup(n4);
+        setSelection(n4, nameGeneration(1, getGroupId(n4)));
+        assertThat(getRole(n1)).isEqualTo(Role.PRIMARY);
+
+        group.network.healLinks();
+        group.scheduler.runFor(10_000);
+
+        assertNoPromotion();
+        assertThat(List.of(n1, n2, n3, n5)).noneMatch(machine -> getRole(machine) == Role.PRIMARY);
+        assertThat(getRole(n4)).isEqualTo(Role.PRIMARY);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void stopsPrimaryThatReachesLaterClusterFile(boolean isPeerEmpty) {
+        long groupId = getGroupId(n1);
+        n4.crash();
+        group.isolateMachines(n5);
+        if (isPeerEmpty) {
+            n5.eraseDisk();
+            n5.start();
+        }
+        setSelection(n5, new GroupSelection(groupId + 2, 1, groupId + 2, 1, groupId, "refused by the test"));
+
+        group.network.healLinks();
+        group.waitUntil("a notice", () -> n1.getStatus().hasGenerationNotice());
+
+        assertThat(getRole(n1)).isEqualTo(Role.REPLICA);
+        assertThat(n1.getStatus().problem()).contains("the cluster file of node n5");
+        assertThat(n1.getTrust()).isEqualTo(TrustState.VERIFIED);
+
+        // The operator corrects the file of n5.
+        setSelection(n5, GroupSelection.NONE);
+        commitWrites(1);
+    }
+
+    @Test
+    void ignoresPeerWithEarlierClusterFile() {
+        long groupId = getGroupId(n1);
+        List.of(n1, n2, n3, n4).forEach(machine -> setSelection(machine, nameGeneration(2, groupId)));
+
+        setSelection(n5, new GroupSelection(groupId + 2, 1, groupId + 2, 1, groupId, "refused by the test"));
+
+        assertThat(getRole(n1)).isEqualTo(Role.PRIMARY);
+        assertThat(n1.getStatus().hasGenerationNotice()).isFalse();
+    }
+
+    @Test
+    void recoversFromRetiredNodeOnceItsSuccessorHasStopped() {
+        List.of(n1, n3, n4, n5).forEach(Machine::crash);
+        group.scheduler.runFor(10_000);
+        Envelope successorProbe = new Envelope(getGroupId(n2) + 2, 9_000_001, new Message.Probe(1));
+        deliverMessage(n2, successorProbe);
+        group.scheduler.runFor(10_000);
+        deliverMessage(n2, successorProbe);
+        assertThat(recoverGroup(n2).detail()).contains("already been recovered");
+
+        group.scheduler.runFor(10_000);
+
+        assertThat(recoverGroup(n2).outcome()).isEqualTo(OperationResult.Outcome.COMPLETED);
+        assertThat(n2.getStatus().problem()).isNull();
+    }
+
+    @Test
+    void ignoresFenceOfNonMemberWhileItHasPrimary() {
+        long epoch = n1.getStatus().roleState().epoch();
+        Envelope fence = new Envelope(getGroupId(n1), epoch + 5, new Message.Fence(1));
+
+        List.of(n1, n2)
+                .forEach(machine ->
+                        machine.execute(process -> process.protocol.onMessage(new NodeId("removed"), fence)));
+
+        assertNoPromotion();
+        assertThat(group.machines)
+                .allMatch(machine -> machine.getStatus().roleState().epoch() == epoch);
     }
 
     private void deliverMessage(Machine recipient, Envelope envelope) {
@@ -81,7 +164,11 @@ class RetirementScenarioTest extends GroupScenario {
     }
 
     private static GroupSelection refuseGroupId(long groupId) {
-        return new GroupSelection(DurableState.NO_GROUP, groupId, "refused by the test");
+        return new GroupSelection(DurableState.NO_GROUP, 0, DurableState.NO_GROUP, 0, groupId, "refused by the test");
+    }
+
+    private static GroupSelection nameGeneration(long number, long groupId) {
+        return new GroupSelection(groupId, number, groupId, number, DurableState.NO_GROUP, null);
     }
 
     private static long getGroupId(Machine machine) {

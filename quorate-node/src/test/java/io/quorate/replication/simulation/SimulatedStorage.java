@@ -2,6 +2,7 @@ package io.quorate.replication.simulation;
 
 import io.quorate.replication.DurableState;
 import io.quorate.replication.LogEntry;
+import io.quorate.replication.LogPosition;
 import io.quorate.replication.LogStorage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -87,6 +88,11 @@ final class SimulatedStorage implements LogStorage {
     @Override
     public void resetLog(long baseIndex) {
         applyChange(image -> image.reset(baseIndex));
+    }
+
+    @Override
+    public void recordCommitPosition(LogPosition position) {
+        machine.commitPosition = position;
     }
 
     @Override

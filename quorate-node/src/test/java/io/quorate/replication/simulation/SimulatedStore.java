@@ -123,7 +123,7 @@ final class SimulatedStore implements MigrationEnvironment, SimulatedPipeline.Ap
         }
         blocked = result instanceof ApplyResult.Blocked;
         if (!blocked) {
-            tables = new Tables(entry.index(), Tables.extendDigest(tables.digest(), entry), layout);
+            tables = new Tables(entry.index(), entry.epoch(), Tables.extendDigest(tables.digest(), entry), layout);
         }
         return result;
     }

@@ -17,6 +17,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class SimulatorTest {
+    private static final int MIN_EVENT_COUNT = 300;
+
+    /** The rarest event occurs about 280 times in {@link #SEED_COUNT} seeds, and every protocol change alters the runs. */
+    private static final int EXTRA_SEED_COUNT = 750;
+
     private static final long SEED_COUNT = 3000;
     private static final String PROTOCOL = "io.quorate.replication.protocol.";
 
@@ -24,7 +29,7 @@ class SimulatorTest {
 
     @Test
     void keepsEveryPromiseAndRecoversInEverySeed() {
-        Map<String, Long> coverage = Simulator.runSeeds(0, SEED_COUNT);
+        Map<String, Long> coverage = Simulator.runSeeds(0, SEED_COUNT + EXTRA_SEED_COUNT);
 
         assertThat(List.of(
                         "acknowledged writes",
@@ -42,7 +47,7 @@ class SimulatorTest {
                         "replacements",
                         "disks with lost state",
                         "undetectable rollbacks"))
-                .allSatisfy(name -> assertThat(coverage.get(name)).isGreaterThan(SEED_COUNT / 10));
+                .allSatisfy(name -> assertThat(coverage.get(name)).isGreaterThan(MIN_EVENT_COUNT));
         assertThat(coverage).containsKeys("uses of trust-disk", "rejected writes", "handovers of slow primaries");
     }
 

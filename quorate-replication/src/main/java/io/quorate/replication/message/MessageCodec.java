@@ -207,6 +207,7 @@ public final class MessageCodec {
         return entries;
     }
 
+    /** A report ends its message, so its last field is optional. That field is 0 below group version 5. */
     private static void writeReport(FieldWriter writer, NodeReport report) {
         writer.writeTrust(report.trust())
                 .writeLong(report.incarnation())
@@ -217,6 +218,9 @@ public final class MessageCodec {
                 .writePosition(report.lastPosition())
                 .writeLong(report.commitIndex())
                 .writeLong(report.appliedIndex());
+        if (report.appliedEpoch() > 0) {
+            writer.writeLong(report.appliedEpoch());
+        }
     }
 
     private static NodeReport readReport(FieldReader reader) {
@@ -233,6 +237,7 @@ public final class MessageCodec {
                 reader.readPosition(),
                 reader.readCounter(),
                 reader.readCounter(),
-                readinessAndSteps >>> READINESS_BIT_COUNT);
+                readinessAndSteps >>> READINESS_BIT_COUNT,
+                reader.hasRemaining() ? reader.readCounter() : 0);
     }
 }

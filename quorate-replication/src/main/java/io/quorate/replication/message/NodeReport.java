@@ -11,6 +11,8 @@ import io.quorate.replication.TrustState;
  * @param nonce random; replaced at each start and whenever the node learns that it is stale
  * @param lastPosition the last received entry, durable or not
  * @param remainingBuildSteps the unfinished part of the node's migration builds, from 0 to {@link #MAX_BUILD_STEPS}
+ * @param appliedEpoch the epoch of an applied entry if it is above that of {@code lastPosition}, and otherwise 0. Tables
+ *     record it from group version 5.
  */
 public record NodeReport(
         TrustState trust,
@@ -21,7 +23,8 @@ public record NodeReport(
         LogPosition lastPosition,
         long commitIndex,
         long appliedIndex,
-        int remainingBuildSteps) {
+        int remainingBuildSteps,
+        long appliedEpoch) {
     public static final int MAX_BUILD_STEPS = 31;
 
     /** Returns whether entries are missing between the node's tables and its log. */
@@ -40,6 +43,11 @@ public record NodeReport(
     /** Returns an index that is known to be committed, whatever the node's trust. It can be above the node's log. */
     public long getCommittedIndex() {
         return Math.max(commitIndex, appliedIndex);
+    }
+
+    /** Returns whether a log that ends at {@code position} lacks an entry that this node knows to be committed. */
+    public boolean hasCommitsMissingFrom(LogPosition position) {
+        return getCommittedIndex() > position.index() || appliedEpoch > position.epoch();
     }
 
     /** Returns the reported trust, or STALE if {@code member} shows that the reporting incarnation is superseded. */

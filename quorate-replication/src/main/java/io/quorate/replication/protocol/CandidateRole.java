@@ -124,7 +124,7 @@ final class CandidateRole implements RoleHandler {
 
     /** A sufficient set implies this unless several logs were rolled back, which the tables may then reveal. */
     private boolean holdsReportedCommits() {
-        return promises.values().stream().allMatch(report -> report.getCommittedIndex() <= fencedPosition.index());
+        return promises.values().stream().noneMatch(report -> report.hasCommitsMissingFrom(fencedPosition));
     }
 
     private void requestTail(Map.Entry<NodeId, NodeReport> source) {

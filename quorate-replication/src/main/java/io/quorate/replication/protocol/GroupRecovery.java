@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class GroupRecovery {
     private final NodeContext node;
     private @Nullable NodeId successorMember;
+    private long successorContactMillis;
     private @Nullable Consumer<OperationResult> pendingRequest;
     private RecoveryRequest request = new RecoveryRequest(Instant.EPOCH, Map.of(), (_, _) -> List.of());
     private long requestDeadlineMillis;
@@ -84,22 +85,28 @@ final class GroupRecovery {
             return "node %s cannot become the primary: it is quarantined, has a full or stalled disk, or awaits a build"
                     .formatted(node.id);
         }
-        if (successorMember != null) {
-            return "the group has already been recovered; node " + successorMember + " is a member";
+        if (successorMember != null && node.nowMillis - successorContactMillis < node.settings.primaryTimeoutMillis()) {
+            return "the group has already been recovered, and its member %s runs; to replace that data, stop its nodes first"
+                    .formatted(successorMember);
         }
         Map<NodeId, String> descriptors = new HashMap<>(request.descriptors());
-        descriptors.put(node.id, member.descriptor());
+        descriptors.putIfAbsent(node.id, member.descriptor());
         if (descriptors.size() > Membership.MAX_MEMBER_COUNT) {
             return "a group has at most " + Membership.MAX_MEMBER_COUNT + " members";
         }
         Membership membership = Succession.createMembership(node.id, descriptors);
         LocalLog log = node.log;
-        List<byte[]> lineagePayloads = request.lineageEncoder()
-                .encodeEntries(node.getGroupId(), Math.max(node.appliedIndex, log.getLastIndex()));
+        List<byte[]> lineagePayloads =
+                request.lineageEncoder().encodeEntries(node.getGroupId(), findLastUnambiguousIndex());
+        boolean areTablesAhead = node.appliedIndex > log.getLastIndex() || node.hasTablesOfLaterEpoch();
+        successorMember = null;
         // The identity changes first: after a crash between these steps, no old member accepts the new entries.
         log.saveState(Succession.createRestoredState(
-                node.getEpoch(), request.time(), log.getState().base(), node.random));
-        if (node.appliedIndex > log.getLastIndex()) {
+                Math.max(node.getEpoch(), node.appliedEpoch),
+                request.time(),
+                log.getState().base(),
+                node.random));
+        if (areTablesAhead) {
             log.reset(new LogBase(new LogPosition(node.getEpoch(), node.appliedIndex), node.getMembership()));
         }
         log.append(EntryKind.EPOCH_START, new byte[0]);
@@ -109,18 +116,45 @@ final class GroupRecovery {
         return null;
     }
 
+    /**
+     * Returns the index up to which every node of this group can only have applied the entries of this node. A later
+     * primary may have committed other entries in the place of the remaining ones.
+     */
+    private long findLastUnambiguousIndex() {
+        LocalLog log = node.log;
+        if (node.hasTablesOfLaterEpoch()) {
+            return node.appliedIndex;
+        }
+        // One node has logged everything through the start of the first primary's epoch.
+        long firstStartIndex = 1
+                + log.getOutline()
+                        .findLastPossibleMatch(
+                                new LogPosition(Succession.computeFirstEpoch(node.getEpoch()), log.getLastIndex()));
+        return Math.max(
+                node.appliedIndex,
+                Math.max(log.findLastCommittedIndex(), Math.min(firstStartIndex, log.getLastIndex())));
+    }
+
     /** Handles a message of another group, and returns whether it has retired this node: it is now stale. */
-    boolean onForeignMessage(NodeId sender, Envelope envelope) {
+    boolean onForeignMessage(NodeId sender, Envelope envelope, boolean mayRetire) {
+        if (isRetired()) {
+            if (Succession.isSuccessor(envelope.epoch(), node.getEpoch())) {
+                successorContactMillis = node.nowMillis;
+            }
+            return false;
+        }
         if (Succession.isSuccessor(node.getEpoch(), envelope.epoch()) && envelope.message() instanceof FromPrimary) {
             // A primary does not probe, so this is how it learns of the successor.
             node.send(sender, new ProbeReply(0, false, node.createReport()));
         }
         // A successor starts on a member. Any other sender may be left over from a group that this one has replaced.
-        if (node.getMembership().findMember(sender) == null
+        if (!mayRetire
+                || node.getMembership().findMember(sender) == null
                 || !Succession.isSuccessor(envelope.epoch(), node.getEpoch())) {
             return false;
         }
         successorMember = sender;
+        successorContactMillis = node.nowMillis;
         node.trust.markStale(node.trust.getNonce());
         return true;
     }
@@ -130,7 +164,7 @@ final class GroupRecovery {
     }
 
     String describeRetirement() {
-        return "the group was recovered or restored without node %s; stop it, move its data directory away, start it and run 'quorate node add %1$s'"
+        return "the group was recovered or restored without node %s; once 'quorate status' shows a primary, stop the node, move its data directory away, start it and run 'quorate node add %1$s'"
                 .formatted(node.id);
     }
 }

@@ -21,6 +21,7 @@ final class LocalLog {
     private final ReplicationListener listener;
     private final LogOutline outline;
     private final SyncTracker syncs;
+    private final LogPosition recoveredCommitPosition;
     private DurableState state;
     private long commitIndex;
 
@@ -28,6 +29,7 @@ final class LocalLog {
         this.storage = storage;
         this.listener = listener;
         state = recovered.state();
+        recoveredCommitPosition = recovered.commitPosition();
         outline = new LogOutline(state.base());
         commitIndex = outline.getBaseIndex();
         for (LogEntry entry : recovered.controlEntries()) {
@@ -63,6 +65,14 @@ final class LocalLog {
         return commitIndex;
     }
 
+    /** Like {@link #getCommitIndex}, including the entries of this log that an earlier process knew to be committed. */
+    long findLastCommittedIndex() {
+        long index = Math.min(recoveredCommitPosition.index(), getLastIndex());
+        return index > commitIndex && outline.getPosition(index).epoch() == recoveredCommitPosition.epoch()
+                ? index
+                : commitIndex;
+    }
+
     List<LogEntry> readEntries(long fromIndex, int maxBytes) {
         return storage.readEntries(fromIndex, maxBytes);
     }
@@ -83,6 +93,7 @@ final class LocalLog {
         }
         if (index > commitIndex) {
             commitIndex = index;
+            storage.recordCommitPosition(outline.getPosition(index));
             listener.onCommitIndexAdvanced(index);
         }
     }

@@ -37,6 +37,10 @@ final class NodeContext {
 
     long appliedIndex;
     long appliedPartCount;
+
+    /** A lower bound of the epoch of the last applied entry, from the tables at the start of the process. */
+    long appliedEpoch;
+
     Readiness hostReadiness = Readiness.READY;
     int hostBuildSteps;
 
@@ -96,7 +100,11 @@ final class NodeContext {
     }
 
     void send(NodeId recipient, long epoch, Message message) {
-        transport.send(recipient, new Envelope(getGroupId(), epoch, message));
+        send(recipient, new Envelope(getGroupId(), epoch, message));
+    }
+
+    void send(NodeId recipient, Envelope envelope) {
+        transport.send(recipient, envelope);
     }
 
     void sendToOtherVoters(Message message) {
@@ -119,7 +127,14 @@ final class NodeContext {
                 log.getOutline().getLastPosition(),
                 log.getCommitIndex(),
                 hasLostTables ? state.flushedIndex() : appliedIndex,
-                reportedBuildSteps);
+                reportedBuildSteps,
+                hasTablesOfLaterEpoch() ? appliedEpoch : 0);
+    }
+
+    /** Returns whether the tables hold entries that the log lacks, whatever its length. */
+    boolean hasTablesOfLaterEpoch() {
+        return appliedEpoch > 0
+                && appliedEpoch > log.getOutline().getLastPosition().epoch();
     }
 
     /**

@@ -1,13 +1,13 @@
 package io.quorate.replication.protocol;
 
 import io.quorate.base.Majority;
+import io.quorate.replication.LogPosition;
 import io.quorate.replication.Member;
 import io.quorate.replication.NodeId;
 import io.quorate.replication.TrustState;
 import io.quorate.replication.message.Message.Probe;
 import io.quorate.replication.message.Message.ProbeReply;
 import io.quorate.replication.message.NodeReport;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -142,15 +142,18 @@ final class Prober {
         if (!lost.isMajority()) {
             return null;
         }
-        long lastIndex =
-                lost.findMostReceived().getValue().getRequiredPosition().index();
-        Map.Entry<NodeId, NodeReport> newest = Collections.max(
-                collectReports(ProbeReply::primaryLost).entrySet(),
-                Map.Entry.comparingByValue(Comparator.comparingLong(NodeReport::getCommittedIndex)));
-        return newest.getValue().getCommittedIndex() <= lastIndex
-                ? null
-                : "the logs were rolled back: node %s has applied_index=%d, and a majority has at most log_index=%d; start the nodes on their current logs, or run 'quorate group recover'"
-                        .formatted(newest.getKey(), newest.getValue().getCommittedIndex(), lastIndex);
+        LogPosition lastPosition = lost.findMostReceived().getValue().getRequiredPosition();
+        return collectReports(ProbeReply::primaryLost).entrySet().stream()
+                .filter(entry -> entry.getValue().hasCommitsMissingFrom(lastPosition))
+                .max(Map.Entry.comparingByValue(Comparator.comparingLong(NodeReport::getCommittedIndex)))
+                .map(newest ->
+                        "the logs were rolled back: node %s has applied_index=%d, which is not in a majority's most received log (log_epoch=%d, log_index=%d); start the nodes on their current logs, or run 'quorate group recover' from the node that 'quorate status' names"
+                                .formatted(
+                                        newest.getKey(),
+                                        newest.getValue().getCommittedIndex(),
+                                        lastPosition.epoch(),
+                                        lastPosition.index()))
+                .orElse(null);
     }
 
     /** Returns the reachable voters that cannot be primary, if no other voter can be nominated in their presence. */

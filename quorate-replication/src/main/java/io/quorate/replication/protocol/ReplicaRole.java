@@ -38,6 +38,9 @@ final class ReplicaRole implements RoleHandler {
 
     private long earlyProbeDeadlineMillis;
 
+    /** A primary that lacks this node is alive until then. Candidacies beside it would raise the epoch without end. */
+    private long candidacyBarredUntilMillis;
+
     private String cause;
 
     private ReplicaRole(NodeContext node, @Nullable NodeId expectedPrimary, String cause) {
@@ -72,7 +75,11 @@ final class ReplicaRole implements RoleHandler {
             case ProbeReply reply when prober != null -> prober.onReply(sender, envelope.epoch(), reply);
             case ProbeReply reply when earlyProber != null -> earlyProber.onReply(sender, envelope.epoch(), reply);
             case Probe _ when prober != null -> prober.onPeerProbing(sender);
-            case NotMember _ when prober != null -> node.removed = true;
+            case NotMember _
+            when prober != null -> {
+                node.removed = true;
+                candidacyBarredUntilMillis = node.nowMillis + node.settings.primaryTimeoutMillis();
+            }
             case TailRequest request when promise != null -> promise.onTailRequest(request);
             case Nominate(boolean switchover)
             when current && (switchover || prober != null) -> {
@@ -118,7 +125,9 @@ final class ReplicaRole implements RoleHandler {
     }
 
     private RoleHandler acceptNomination(long highestEpoch, String reason) {
-        return Nomination.isEligible(node.createReport()) ? new CandidateRole(node, highestEpoch + 1, reason) : this;
+        return node.nowMillis >= candidacyBarredUntilMillis && Nomination.isEligible(node.createReport())
+                ? new CandidateRole(node, highestEpoch + 1, reason)
+                : this;
     }
 
     @Override

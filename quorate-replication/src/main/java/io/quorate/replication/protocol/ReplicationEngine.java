@@ -40,6 +40,7 @@ public final class ReplicationEngine implements ReplicationProtocol {
     private final NodeContext node;
     private final PromotionWaiters waiters;
     private final GroupRecovery recovery;
+    private final GenerationNotices notices;
     private GroupSelection selection = GroupSelection.NONE;
     private RoleHandler role;
     private @Nullable GroupCreation creation;
@@ -60,7 +61,10 @@ public final class ReplicationEngine implements ReplicationProtocol {
             RandomGenerator random) {
         node = new NodeContext(id, settings, new LocalLog(recovered, storage, listener), transport, listener, random);
         node.appliedIndex = recovered.appliedIndex();
+        // A restore gives the tables another epoch at the base than they record.
+        node.appliedEpoch = node.appliedIndex > node.log.getOutline().getBaseIndex() ? recovered.appliedEpoch() : 0;
         recovery = new GroupRecovery(node);
+        notices = new GenerationNotices(node);
         waiters = new PromotionWaiters(node);
         role = ReplicaRole.startProbing(node, "no primary since " + id + " started");
     }
@@ -81,6 +85,7 @@ public final class ReplicationEngine implements ReplicationProtocol {
             creation = null;
         }
         if (recovery.poll(role, isSuspended(), waiters)) {
+            notices.onRecovered();
             transitionTo(ReplicaRole.startProbing(node, "recovery from " + node.id));
         }
         if (!node.isAwaitingSnapshot()) {
@@ -115,28 +120,40 @@ public final class ReplicationEngine implements ReplicationProtocol {
     @Override
     public void onMessage(NodeId sender, Envelope envelope) {
         node.downPeers.remove(sender);
+        dispatchMessage(sender, envelope);
+        // A notice follows the reply that may retire its recipient, which ignores replies once it is suspended.
+        if (notices.onMessage(sender, envelope, selection)) {
+            suspendIfRefused();
+        }
+    }
+
+    private void dispatchMessage(NodeId sender, Envelope envelope) {
         // A suspended node does not even answer probes, because its epoch could retire the selected group.
         if (isSuspended()
                 || (node.getGroupId() == DurableState.NO_GROUP && !selection.allowsJoining(envelope.groupId()))) {
             return;
         }
         onMessageOfAnyGroup(sender, envelope);
-        if (envelope.groupId() == DurableState.NO_GROUP
-                || node.getGroupId() == DurableState.NO_GROUP
-                || recovery.isRetired()) {
+        if (envelope.groupId() == DurableState.NO_GROUP || node.getGroupId() == DurableState.NO_GROUP) {
             return;
         }
-        if (envelope.groupId() == node.getGroupId()) {
+        if (envelope.groupId() != node.getGroupId()) {
+            if (recovery.onForeignMessage(sender, envelope, !selection.isNamed())) {
+                giveUpRole(recovery.describeRetirement());
+            }
+        } else if (!recovery.isRetired()) {
             onGroupMessage(sender, envelope);
-        } else if (!selection.isNamed() && recovery.onForeignMessage(sender, envelope)) {
-            giveUpRole(recovery.describeRetirement());
         }
     }
 
     @Override
     public void setGroupSelection(GroupSelection newSelection) {
         selection = newSelection;
-        String refusal = selection.findRefusal(node.getGroupId());
+        suspendIfRefused();
+    }
+
+    private void suspendIfRefused() {
+        String refusal = findRefusal();
         if (refusal != null) {
             giveUpRole(refusal);
         }
@@ -144,7 +161,12 @@ public final class ReplicationEngine implements ReplicationProtocol {
     }
 
     private boolean isSuspended() {
-        return selection.findRefusal(node.getGroupId()) != null;
+        return findRefusal() != null;
+    }
+
+    private @Nullable String findRefusal() {
+        String refusal = selection.findRefusal(node.getGroupId());
+        return refusal == null ? notices.findRefusal(selection) : refusal;
     }
 
     private void giveUpRole(String cause) {
@@ -176,6 +198,10 @@ public final class ReplicationEngine implements ReplicationProtocol {
     private void onGroupMessage(NodeId sender, Envelope envelope) {
         long epoch = envelope.epoch();
         switch (envelope.message()) {
+            // A removed node may never learn of its removal. A new member is needed only once the primary is lost.
+            case Fence _
+            when node.getMembership().findMember(sender) == null
+                    && role.getState().primary() != null -> {}
             case Fence(long token) -> onFence(sender, epoch, token);
             case Probe _
             when role instanceof PrimaryRole && node.getMembership().findMember(sender) == null ->
@@ -427,12 +453,14 @@ public final class ReplicationEngine implements ReplicationProtocol {
                 node.appliedIndex,
                 node.getMembership(),
                 role instanceof PrimaryRole primary ? primary.getReplicas().listStatuses() : List.of(),
-                findProblem());
+                findProblem(),
+                report.appliedEpoch(),
+                notices.hasReceivedNotice());
     }
 
     private @Nullable String findExclusionReason() {
         if (isSuspended()) {
-            return selection.findRefusal(node.getGroupId());
+            return findRefusal();
         }
         if (recovery.isRetired()) {
             return recovery.describeRetirement();

@@ -228,7 +228,9 @@ class DiskPolicyTest {
                 appliedIndex,
                 membership,
                 List.of(),
-                null);
+                null,
+                0,
+                false);
         DiskUsage usage = new DiskUsage(
                 new FileSystemSpace(freeBytes, RESERVE_BYTES),
                 separateLogSpace,

@@ -55,7 +55,8 @@ class MessageCodecTest {
                 position,
                 5,
                 6,
-                NodeReport.MAX_BUILD_STEPS);
+                NodeReport.MAX_BUILD_STEPS,
+                0);
         List<LogEntry> entries = List.of(
                 new LogEntry(3, 41, EntryKind.DATA, new byte[] {1, 2}),
                 new LogEntry(5, 42, EntryKind.EPOCH_START, new byte[0]),
@@ -122,6 +123,15 @@ class MessageCodecTest {
     }
 
     @Test
+    void decodesReportWithAppliedEpoch() {
+        LogPosition position = new LogPosition(1, 12);
+        NodeReport report = new NodeReport(TrustState.VERIFIED, 0, 0, Readiness.READY, position, position, 0, 20, 0, 2);
+        Envelope envelope = new Envelope(1, 1, new ProbeReply(3, true, report));
+
+        assertThat(MessageCodec.decode(ByteBuffer.wrap(encode(envelope)))).isEqualTo(envelope);
+    }
+
+    @Test
     void encodesAReportWithoutBuildStepsAsTheEarlierReleaseDoes() {
         LogPosition position = new LogPosition(0, 0);
         byte[] bytes = encode(new Envelope(
@@ -130,7 +140,8 @@ class MessageCodecTest {
                 new ProbeReply(
                         1,
                         true,
-                        new NodeReport(TrustState.VERIFIED, 0, 0, Readiness.WARMING_UP, position, position, 0, 0, 0))));
+                        new NodeReport(
+                                TrustState.VERIFIED, 0, 0, Readiness.WARMING_UP, position, position, 0, 0, 0, 0))));
 
         // Two positions and two indexes follow the readiness.
         assertThat(bytes[bytes.length - 6 * Long.BYTES - 1]).isEqualTo((byte) 4);

@@ -37,6 +37,7 @@ class ReplicaRunTest {
                 new LogPosition(1, lastIndex),
                 lastIndex,
                 lastIndex,
+                0,
                 0);
         return new AppendReply(round, lastIndex, null, false, report);
     }

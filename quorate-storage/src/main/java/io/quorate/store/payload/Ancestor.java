@@ -5,7 +5,7 @@ import io.quorate.base.ByteWriter;
 
 /**
  * A group whose data a recovery or restore has continued under a new group id. The entries above the previous
- * ancestor's {@code lastIndex}, and up to this one's, were logged under {@code groupId}.
+ * ancestor's {@code lastIndex}, and up to this one's, were committed under {@code groupId}.
  *
  * @param groupId {@link #UNKNOWN_GROUP_ID} for a backup that does not record it
  */
