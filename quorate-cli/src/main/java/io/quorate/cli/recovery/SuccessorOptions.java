@@ -27,12 +27,12 @@ public final class SuccessorOptions {
                 listOtherMembers(group, sourceId).stream().map(GroupMember::id).toList();
         int memberCount = otherIds.size() + 1;
         if (memberCount > 1) {
-            return "The group accepts writes once %d of its %d members hold the data. Start %s with empty data directories."
+            return "The group accepts writes once %d of its %d members hold the data. Start %s empty: move any data directories away, and keep them until you have checked the data."
                     .formatted(Majority.computeSize(memberCount), memberCount, String.join(", ", otherIds));
         }
         return "The group has one member and tolerates no failure."
                 + (group.nodes().size() > 1
-                        ? " Start the other nodes with empty data directories, and run 'quorate node add NODE...'."
+                        ? " Move any data directories of the other nodes away, start them, and run 'quorate node add NODE...'."
                         : "");
     }
 }

@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -96,16 +97,19 @@ public final class ClusterClient implements AutoCloseable {
         GenerationChoice choice = GenerationChoice.select(group, reports);
         List<GroupMember> members = statuses.stream()
                 .filter(status -> !status.members().isEmpty() && !choice.excludesGroupId(status.groupId()))
-                .max(Comparator.comparingLong(NodeStatus::epoch)
+                .max(Comparator.comparingLong(NodeStatus::getLogEpoch)
                         .thenComparingLong(NodeStatus::commitIndex)
                         .thenComparing(NodeStatus::isWritable))
                 .map(NodeStatus::members)
                 .orElse(choice.problem() == null ? previous : configured);
         knownMembers.put(group.name(), members);
         readMissingNodes(group.name(), members, replies, startStatusDeadline(STATUS_TIMEOUT));
+        boolean hasPrimary = listStatuses(replies).stream()
+                .anyMatch(status -> status.primary() != null && !choice.excludesGroupId(status.groupId()));
         GroupView view = new GroupView(
                 group.name(),
                 members.stream()
+                        .map(member -> hasPrimary ? member : locateSurvivor(member, configured, replies))
                         .map(member ->
                                 describeMember(member, Objects.requireNonNull(replies.get(toReplyKey(member))), choice))
                         .toList(),
@@ -118,6 +122,20 @@ public final class ClusterClient implements AutoCloseable {
                 group.name(), (_, primary) -> choice.excludesGroupId(primary.groupId()) ? null : primary);
         view.findPrimary().ifPresent(_ -> knownPrimaries.replace(group.name(), toKnownPrimary(group, view)));
         return view;
+    }
+
+    /** Returns {@code member}, with the addresses of the cluster file if its data has moved there. */
+    private static GroupMember locateSurvivor(
+            GroupMember member, List<GroupMember> configured, Map<String, NodeView> replies) {
+        Predicate<GroupMember> hasData = node -> Optional.ofNullable(replies.get(toReplyKey(node)))
+                .map(NodeView::status)
+                .filter(status -> status.groupId() != null)
+                .isPresent();
+        return configured.stream()
+                .filter(listed -> listed.id().equals(member.id()) && hasData.test(listed) && !hasData.test(member))
+                .map(listed -> GroupMember.decodeDescriptor(listed.id(), listed.encodeDescriptor(), member.voter()))
+                .findAny()
+                .orElse(member);
     }
 
     /** Withholds the status of another generation, so that no caller takes its data or role for the group's. */

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * Which data of a group a node holds, and which one it was told to use.
  *
  * @param groupId null if the node is empty
- * @param namedGeneration what the node's cluster file names, or the recovery that its process has run since
+ * @param namedGeneration what the node's cluster file names, or a later recovery from that node
  */
 public record GenerationReport(
         String nodeId,

@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -138,6 +139,13 @@ public record GroupView(
                 .map(NodeView::status)
                 .filter(Objects::nonNull)
                 .filter(status -> status.trust() == trust)
+                .toList();
+    }
+
+    /** Returns the reports of the reachable voters that are not stale. */
+    public List<NodeStatus> listIntactVoters() {
+        return Stream.of(NodeStatus.Trust.VERIFIED, NodeStatus.Trust.UNVERIFIED)
+                .flatMap(trust -> listVoterStatuses(trust).stream())
                 .toList();
     }
 

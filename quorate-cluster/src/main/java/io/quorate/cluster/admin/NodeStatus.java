@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param alerts conditions that only this node knows of, such as a verification mismatch
  * @param generation see {@link GenerationReport#namedGeneration}
  * @param health null on a node of release 0.2.0
+ * @param dataState null on a node of release 0.3.0
  */
 public record NodeStatus(
         String id,
@@ -45,7 +46,8 @@ public record NodeStatus(
         Resources resources,
         Traffic traffic,
         @Nullable String generation,
-        @Nullable Health health) {
+        @Nullable Health health,
+        @Nullable DataState dataState) {
     /** The epochs of a restored or recovered group start at a multiple of this one. */
     private static final long FIRST_RESTORED_EPOCH = 1_000_000;
 
@@ -110,6 +112,15 @@ public record NodeStatus(
      */
     public record Health(@Nullable String slowResource, boolean recentlySlow, boolean divertsReads) {}
 
+    /**
+     * What the indexes do not say about the node's data.
+     *
+     * @param logEpoch the epoch of the entry at {@code logIndex}
+     * @param appliedEpoch the epoch of an applied entry if it is above {@code logEpoch}, and otherwise 0
+     * @param awaitingSnapshot whether entries are missing between the tables and the log
+     */
+    public record DataState(long logEpoch, long appliedEpoch, boolean awaitingSnapshot) {}
+
     /** Rates and latencies of the most recent sampling interval; a latency is null if there was no request. */
     public record Traffic(
             double writesPerSecond,
@@ -125,6 +136,11 @@ public record NodeStatus(
     /** Returns whether the node is a replica to which a load balancer should send reads. */
     public boolean acceptsRoutedReads() {
         return state == State.STREAMING && !drained && (health == null || !health.divertsReads());
+    }
+
+    /** Returns the epoch of the last log entry. A node of release 0.3.0 reports only an upper bound. */
+    public long getLogEpoch() {
+        return dataState == null ? epoch : dataState.logEpoch();
     }
 
     public boolean wasRecentlySlow() {

@@ -7,17 +7,16 @@ import io.quorate.cluster.admin.GroupView.NodeView;
 import io.quorate.cluster.admin.NodeStatus;
 import io.quorate.cluster.admin.NodeStatus.State;
 import io.quorate.cluster.admin.NodeStatus.Trust;
+import io.quorate.cluster.admin.RecoverySources;
 import io.quorate.cluster.status.Problem.Severity;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Diagnoses one group from the reports of its nodes. */
@@ -27,8 +26,6 @@ final class ProblemFinder {
     private static final long FULL_DISK_FREE_BYTES = 32 << 20;
 
     private static final Duration CERTIFICATE_WARNING_PERIOD = Duration.ofDays(30);
-    private static final Comparator<NodeStatus> LOG_ORDER = Comparator.comparingLong(NodeStatus::epoch)
-            .thenComparingLong(status -> Math.max(status.logIndex(), status.appliedIndex()));
 
     private final GroupView view;
     private final List<Problem> problems = new ArrayList<>();
@@ -51,7 +48,7 @@ final class ProblemFinder {
             addCriticalProblem("requests are refused: " + view.generationProblem(), null);
         } else if (!listPendingMembers().isEmpty()) {
             addCriticalProblem(
-                    "writes are refused until %d of the %d members hold the data of the recovery or restore; start nodes=%s with empty data directories, and remove any that will not return with 'quorate node remove'"
+                    "writes are refused until %d of the %d members hold the data of the recovery or restore; start nodes=%s, with any earlier data directories moved away, and remove any that will not return with 'quorate node remove'"
                             .formatted(
                                     Majority.computeSize(view.nodes().size()),
                                     view.nodes().size(),
@@ -76,30 +73,18 @@ final class ProblemFinder {
                     "no primary, writes are refused: a majority has no disk space; free space on the nodes' disks or enlarge them",
                     null);
         } else {
-            findTablesAheadOfLogs().ifPresentOrElse(this::reportOldLogs, this::checkTrust);
+            RecoverySources.findTablesAheadOfLogs(view).ifPresentOrElse(this::reportOldLogs, this::checkTrust);
         }
-    }
-
-    /** Returns the node with the newest tables, if it has applied entries that a majority's logs do not hold. */
-    private Optional<NodeStatus> findTablesAheadOfLogs() {
-        List<NodeStatus> voters = listIntactVoters();
-        return view.listStatuses().stream()
-                .max(Comparator.comparingLong(NodeStatus::appliedIndex))
-                .filter(newest -> voters.size() >= view.getMajoritySize()
-                        && voters.stream().allMatch(voter -> voter.logIndex() < newest.appliedIndex()));
     }
 
     private void reportOldLogs(NodeStatus newest) {
         addCriticalProblem(
-                "writes are refused: the logs were rolled back, and end before applied_index=%d of node %s; start the nodes on their current logs, or if those are lost run %s"
-                        .formatted(newest.appliedIndex(), newest.id(), formatRecoveryCommand(newest)),
+                "writes are refused: the logs were rolled back, and lack the entry at applied_index=%d of node %s; start the nodes on their current logs, or if those are lost run %s"
+                        .formatted(
+                                newest.appliedIndex(),
+                                newest.id(),
+                                formatRecoveryCommand(findRecoverySource().orElse(newest))),
                 null);
-    }
-
-    private List<NodeStatus> listIntactVoters() {
-        return Stream.of(Trust.VERIFIED, Trust.UNVERIFIED)
-                .flatMap(trust -> view.listVoterStatuses(trust).stream())
-                .toList();
     }
 
     /** An empty node has an alert if it has set tables aside, which a new group would not contain. */
@@ -118,17 +103,15 @@ final class ProblemFinder {
     }
 
     private void checkMembership() {
-        // If every member is stale, they may have retired, and the missing members may hold the current data.
-        boolean allStale =
-                view.listVoterStatuses(Trust.STALE).size() == view.listVoters().size();
+        // Without a primary, the missing members may hold the current data.
         if (!view.foreignNodeIds().isEmpty()) {
             addCriticalProblem(
-                    "nodes=%s hold the data of another recovery or restore; stop them, and compare the data if clients may have reached them"
+                    "nodes=%s hold the data of another recovery or restore; keep their data directories until you have compared the data, which clients may have changed"
                             .formatted(view.foreignNodeIds()),
                     null);
-        } else if (!view.missingMembers().isEmpty() && !allStale) {
+        } else if (!view.missingMembers().isEmpty() && view.findPrimary().isPresent()) {
             addGroupWarning(
-                    "has fewer members than the cluster file lists: members=%d, failures_tolerated=%d; start the others empty and add them"
+                    "has fewer members than the cluster file lists: members=%d, failures_tolerated=%d; start the others, with any earlier data directories moved away, and add them"
                             .formatted(view.nodes().size(), view.countFailuresTolerated()),
                     "quorate node add " + String.join(" ", view.missingMembers()));
         }
@@ -189,9 +172,9 @@ final class ProblemFinder {
 
     /** Explains a group that has enough trusted nodes and no primary. A node without tables votes, but is never promoted. */
     private void checkTables() {
-        List<NodeStatus> voters = listIntactVoters();
+        List<NodeStatus> voters = view.listIntactVoters();
         List<String> idsWithoutTables = voters.stream()
-                .filter(ProblemFinder::hasLostTables)
+                .filter(RecoverySources::hasLostTables)
                 .map(NodeStatus::id)
                 .toList();
         if (voters.size() - idsWithoutTables.size() >= view.getMajoritySize() || idsWithoutTables.isEmpty()) {
@@ -200,9 +183,7 @@ final class ProblemFinder {
                     "quorate failover " + view.name());
             return;
         }
-        String lastResort = voters.stream()
-                .filter(status -> !hasLostTables(status))
-                .max(LOG_ORDER)
+        String lastResort = findRecoverySource()
                 .map(status -> "stop the nodes without tables and run " + formatRecoveryCommand(status))
                 .orElse("restore a backup");
         addCriticalProblem(
@@ -211,8 +192,8 @@ final class ProblemFinder {
                 null);
     }
 
-    private static boolean hasLostTables(NodeStatus status) {
-        return status.appliedIndex() == 0 && status.commitIndex() > 0;
+    private Optional<NodeStatus> findRecoverySource() {
+        return RecoverySources.findBestSource(view.listStatuses());
     }
 
     private String formatRecoveryCommand(NodeStatus source) {
@@ -223,9 +204,7 @@ final class ProblemFinder {
      * Mentions recovery in the description only, so that a script that runs every problem's command cannot lose data.
      */
     private String describeLastResort() {
-        return view.listStatuses().stream()
-                .filter(status -> status.trust() != Trust.STALE)
-                .max(LOG_ORDER)
+        return findRecoverySource()
                 .map(status -> ", or if they are lost permanently run " + formatRecoveryCommand(status))
                 .orElse("");
     }

@@ -31,6 +31,9 @@ public final class GroupViewBuilder {
     private final Map<Integer, HostLoad> hostLoads = new HashMap<>();
     private final Map<Integer, NodeStatus.Versions> versions = new HashMap<>();
     private final Map<Integer, List<NodeStatus.Alert>> alerts = new HashMap<>();
+    private final Map<Integer, Long> logIndexes = new HashMap<>();
+    private final Map<Integer, NodeStatus.DataState> dataStates = new HashMap<>();
+    private final Map<Integer, Long> epochs = new HashMap<>();
     private double writesPerSecond;
     private long diskFreeBytes = 1L << 30;
     private long epoch = 1;
@@ -79,7 +82,17 @@ public final class GroupViewBuilder {
         return setAppliedIndex(0, nodeNumbers);
     }
 
-    /** Every log ends at index 10. */
+    public GroupViewBuilder setLog(
+            long promisedEpoch, long logIndex, NodeStatus.DataState dataState, Integer... nodeNumbers) {
+        for (int number : nodeNumbers) {
+            epochs.put(number, promisedEpoch);
+            logIndexes.put(number, logIndex);
+            dataStates.put(number, dataState);
+        }
+        return this;
+    }
+
+    /** A log ends at index 10 unless changed. */
     public GroupViewBuilder setAppliedIndex(long index, Integer... nodeNumbers) {
         List.of(nodeNumbers).forEach(number -> appliedIndexes.put(number, index));
         return this;
@@ -159,9 +172,9 @@ public final class GroupViewBuilder {
                 state,
                 trusts.getOrDefault(number, Trust.VERIFIED),
                 drained.contains(number),
-                epoch,
+                epochs.getOrDefault(number, epoch),
                 state == State.NO_PRIMARY ? null : "n1",
-                10,
+                logIndexes.getOrDefault(number, 10L),
                 10,
                 appliedIndexes.getOrDefault(number, 10L),
                 1,
@@ -180,7 +193,8 @@ public final class GroupViewBuilder {
                         hostLoads.get(number)),
                 new NodeStatus.Traffic(state == State.RUNNING ? writesPerSecond : 0, 0, null, null),
                 null,
-                new NodeStatus.Health(null, recentlySlow.contains(number), false));
+                new NodeStatus.Health(null, recentlySlow.contains(number), false),
+                dataStates.get(number));
         return new GroupView.NodeView(member, status, null);
     }
 }

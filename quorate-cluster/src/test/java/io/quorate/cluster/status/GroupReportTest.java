@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.quorate.cluster.admin.GroupView;
 import io.quorate.cluster.admin.GroupViewBuilder;
 import io.quorate.cluster.admin.Json;
+import io.quorate.cluster.admin.NodeStatus.DataState;
 import io.quorate.cluster.admin.NodeStatus.State;
 import io.quorate.cluster.admin.NodeStatus.Trust;
 import java.util.List;
@@ -41,6 +42,50 @@ class GroupReportTest {
     @Test
     void advisesRecoveryFromNewestTablesIfEveryLogEndsBeforeThem() {
         group.setState(State.NO_PRIMARY, 1, 2, 3, 4, 5).setAppliedIndex(15, 2).setAppliedIndex(20, 4);
+
+        assertThat(buildReport().problems().getFirst().description())
+                .contains("the logs were rolled back", "quorate group recover g1 --from n4");
+    }
+
+    private String adviseForSurvivors4And5() {
+        group.setUnreachable(1, 2, 3).setState(State.NO_PRIMARY, 4, 5);
+        return buildReport().problems().getFirst().description();
+    }
+
+    @Test
+    void advisesRecoveryFromLongestLogDespiteLaterPromise() {
+        group.setLog(5, 12, new DataState(1, 0, false), 4).setLog(1, 159, new DataState(1, 0, false), 5);
+        assertThat(adviseForSurvivors4And5()).contains("--from n5");
+
+        group.setLog(5, 12, null, 4);
+        assertThat(adviseForSurvivors4And5()).contains("--from n5");
+    }
+
+    @Test
+    void advisesRecoveryFromLaterEpochDespiteLongerTail() {
+        group.setLog(2, 150, new DataState(1, 0, false), 4).setLog(2, 20, new DataState(2, 0, false), 5);
+
+        assertThat(adviseForSurvivors4And5()).contains("--from n5");
+    }
+
+    @Test
+    void advisesRecoveryFromStaleNodeWithMostDataUnlessItAwaitsSnapshot() {
+        group.setLog(1, 20, new DataState(1, 0, false), 4)
+                .setLog(1, 150, new DataState(1, 0, false), 5)
+                .setTrust(Trust.STALE, 5);
+        assertThat(adviseForSurvivors4And5()).contains("--from n5");
+
+        group.setLog(1, 150, new DataState(1, 0, true), 5).setTrust(Trust.VERIFIED, 5);
+        assertThat(adviseForSurvivors4And5()).contains("--from n4");
+    }
+
+    @Test
+    void advisesRecoveryFromTablesOfLaterEpochThanEveryLog() {
+        group.setState(State.NO_PRIMARY, 1, 2, 3, 4, 5)
+                .setLog(1, 150, new DataState(1, 0, false), 1)
+                .setLog(1, 10, new DataState(1, 2, false), 2, 3, 4, 5)
+                .setAppliedIndex(15, 2, 3, 5)
+                .setAppliedIndex(20, 4);
 
         assertThat(buildReport().problems().getFirst().description())
                 .contains("the logs were rolled back", "quorate group recover g1 --from n4");
@@ -149,7 +194,7 @@ class GroupReportTest {
 
         assertThat(GroupReport.fromView(retired).problems())
                 .extracting(Problem::description)
-                .noneMatch(description -> description.contains("empty"));
+                .noneMatch(description -> description.contains("empty") || description.contains("moved away"));
     }
 
     @Test

@@ -79,6 +79,23 @@ class GroupRecoveryIT {
         assertThat(table.listVoterIds()).containsExactly(ids.getFirst());
     }
 
+    @Test
+    void refusesDeposedPrimaryBesideSurvivorOfLaterEpoch() throws Exception {
+        RecoveryFixture table = new RecoveryFixture(cluster);
+        List<String> ids = table.listVoterIds();
+        String deposedId = cluster.waitForPrimary(GROUP);
+        cluster.getProcess(deposedId).kill();
+        table.insertRows(10);
+        String survivor = cluster.waitForPrimary(GROUP);
+        ids.forEach(id -> cluster.getProcess(id).kill());
+        List.of(deposedId, survivor).parallelStream().forEach(cluster::startProcess);
+
+        assertThat(recoverFrom(deposedId).assertExitCode(3).stderr()).contains("recover from " + survivor);
+
+        recoverFrom(survivor).assertExitCode(0);
+        assertThat(table.waitForFirstRead(survivor)).hasSize(5010);
+    }
+
     private NodeStatus readStatus(String id) {
         return cluster.getCluster()
                 .getClient()

@@ -63,7 +63,11 @@ final class StatusReader {
                 measureResources(replication),
                 node.traffic().sampleTraffic(),
                 node.identity().findNamedGeneration(),
-                node.health().getStatus());
+                node.health().getStatus(),
+                new NodeStatus.DataState(
+                        replication.lastPosition().epoch(),
+                        replication.appliedEpoch(),
+                        replication.appliedIndex() < replication.baseIndex()));
     }
 
     private NodeStatus.Resources measureResources(ReplicationStatus replication) {
