@@ -5,11 +5,13 @@ import io.quorate.base.OperationException;
 import io.quorate.cli.common.TextFormat;
 import io.quorate.cli.recovery.GroupRestore;
 import io.quorate.cli.recovery.SuccessorOptions;
+import io.quorate.cluster.GenerationId;
 import io.quorate.cluster.GroupConfig;
 import io.quorate.cluster.admin.NodeStatus;
 import io.quorate.cluster.admin.archive.ArchiveApi;
 import io.quorate.cluster.security.Credentials;
 import io.quorate.node.archive.format.Archive;
+import io.quorate.node.archive.format.BaseManifest;
 import io.quorate.node.archive.format.Timeline;
 import io.quorate.node.archive.restore.RestoreContext;
 import io.quorate.node.archive.restore.RestorePlanner;
@@ -27,6 +29,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -100,6 +103,12 @@ final class RestoreCommand extends ReadingCommand {
     @Option(names = "--allow-other-group", description = "With --to: restore into a node of another group or cluster.")
     private boolean allowOtherGroup;
 
+    @Option(
+            names = "--allow-unconfirmed",
+            description =
+                    "Also use the base backups of a node that was later found to differ, and with --to, a point within an import.")
+    private boolean allowUnconfirmed;
+
     @Option(names = "--wait", description = "Has no effect: the command always returns at the end of the restore.")
     boolean waits;
 
@@ -153,6 +162,9 @@ final class RestoreCommand extends ReadingCommand {
         GroupRestore restore = new GroupRestore(getCluster(), getClient(), node, successor, allowOtherGroup);
         restore.checkTarget(group.name());
         restorePoint(group, point, (state, context) -> {
+            if (!allowUnconfirmed) {
+                state.checkImports();
+            }
             Path backup = context.workDirectory().resolve("backup");
             state.writeBackup(backup);
             GroupRestore.Outcome outcome = restore.restoreBackup(backup, this::printDiagnostic);
@@ -174,11 +186,7 @@ final class RestoreCommand extends ReadingCommand {
         Deadline deadline = startOptionalDeadline();
         Optional<ArchiveApi.Status> status = flushLog(group);
         try (Archive archive = openArchive(group, status)) {
-            List<Timeline.Window> windows = RestorePlanner.planRestore(
-                    selectTimelines(archive),
-                    point,
-                    status.map(primary -> HexFormat.fromHexDigitsToLong(primary.groupId()))
-                            .orElse(null));
+            List<Timeline.Window> windows = planRestore(archive, group, point, status);
             // The directory holds unencrypted rows, and createTempDirectory gives it mode 0700.
             Path workDirectory = Files.createTempDirectory(Files.createDirectories(workParent), "quorate-restore-");
             Thread cleanup = new Thread(() -> Directories.deleteRecursively(workDirectory));
@@ -196,6 +204,45 @@ final class RestoreCommand extends ReadingCommand {
                 Runtime.getRuntime().removeShutdownHook(cleanup);
             }
         }
+    }
+
+    private List<Timeline.Window> planRestore(
+            Archive archive, GroupConfig group, RestorePoint point, Optional<ArchiveApi.Status> status) {
+        List<Timeline> timelines = selectTimelines(archive);
+        Long currentGroupId = Optional.ofNullable(groupId)
+                .or(() -> findOwnGroupId(group, status).filter(id -> isOwnArchive(archive, timelines, id)))
+                .map(HexFormat::fromHexDigitsToLong)
+                .orElse(null);
+        try {
+            return RestorePlanner.planRestore(timelines, point, currentGroupId);
+        } catch (OperationException e) {
+            if (!allowUnconfirmed) {
+                throw e;
+            }
+            return RestorePlanner.planRestore(
+                    timelines.stream().map(Timeline::ignoreDamage).toList(), point, currentGroupId);
+        }
+    }
+
+    /** With {@code --allow-other-group}, the cluster file may name the result of an earlier test of this restore. */
+    private Optional<String> findOwnGroupId(GroupConfig group, Optional<ArchiveApi.Status> status) {
+        return status.map(ArchiveApi.Status::groupId)
+                .or(() -> Optional.ofNullable(group.generation())
+                        .filter(_ -> !allowOtherGroup)
+                        .map(GenerationId::groupId));
+    }
+
+    /** The group's own id says nothing about an archive that only other clusters have written. */
+    private boolean isOwnArchive(Archive archive, List<Timeline> timelines, String ownGroupId) {
+        UUID clusterId = Credentials.read(getCluster()).clusterId();
+        return timelines.stream()
+                        .anyMatch(timeline -> ownGroupId.equals(NodeStatus.formatGroupId(timeline.getGroupId())))
+                || timelines.stream()
+                        .flatMap(timeline ->
+                                timeline.listBases().reversed().stream().limit(1))
+                        .anyMatch(base -> BaseManifest.findManifest(archive, base)
+                                .map(manifest -> manifest.clusterId().equals(clusterId))
+                                .orElse(true));
     }
 
     private List<Timeline> selectTimelines(Archive archive) {

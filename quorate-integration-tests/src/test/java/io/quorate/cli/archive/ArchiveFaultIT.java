@@ -6,6 +6,7 @@ import io.quorate.cluster.NodeConfig;
 import io.quorate.cluster.admin.archive.ArchiveAccess;
 import io.quorate.node.archive.format.Archive;
 import io.quorate.node.archive.format.BaseManifest;
+import io.quorate.node.archive.format.SegmentCodec;
 import io.quorate.node.archive.format.Timeline;
 import io.quorate.platform.Directories;
 import io.quorate.testing.ClusterFixture;
@@ -18,6 +19,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.sql.SQLException;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -209,6 +212,50 @@ class ArchiveFaultIT {
                         .contains(expectedMessage));
         nodeIds.forEach(id -> cluster.createAdmin(GROUP).limitRetention(id, 0));
         return time;
+    }
+
+    @Test
+    void createsNoSecondArchiveInAnEmptyMountPoint() throws IOException {
+        Path descriptor = directory.resolve(GROUP, "descriptor");
+        Files.delete(descriptor);
+
+        assertThat(archive.runCommand("enable", "--to=" + directory, "--retention=14d")
+                        .assertExitCode(3)
+                        .stderr())
+                .contains("mount it there");
+        assertThat(descriptor).doesNotExist();
+
+        disableArchive();
+        archive.runCommand("enable", "--to=" + directory, "--wait").assertExitCode(0);
+    }
+
+    @Test
+    void archivesEveryEntryOfABacklogWhoseSummariesFillSeveralSegments() throws Exception {
+        String name = "shop." + "x".repeat(60);
+        int tableCount = 50;
+        int transactionCount = 150;
+        List<String> transaction = new ArrayList<>(List.of("BEGIN"));
+        for (int number = 0; number < tableCount; number++) {
+            cluster.executeSql(GROUP, "CREATE TABLE " + name + number + " (id INT AUTO_INCREMENT PRIMARY KEY)");
+            transaction.add("INSERT INTO " + name + number + " VALUES ()");
+        }
+        transaction.add("COMMIT");
+        Path descriptor = directory.resolve(GROUP, "descriptor");
+        Path movedDescriptor = Files.move(descriptor, directory.resolve("moved"));
+        cluster.executeSql(
+                GROUP,
+                Collections.nCopies(transactionCount, transaction).stream()
+                        .flatMap(List::stream)
+                        .toArray(String[]::new));
+        Files.move(movedDescriptor, descriptor);
+
+        assertThat(archive.readTable(archive.restoreTable(name + 0, "--until=latest")))
+                .hasSize(1 + transactionCount);
+        try (Archive objects = openArchive()) {
+            assertThat(objects.listTimelines().getLast().listSegments())
+                    .allMatch(segment ->
+                            SegmentCodec.readChanges(objects, segment).size() < tableCount * transactionCount);
+        }
     }
 
     @Test

@@ -95,6 +95,16 @@ public final class ArchiveService implements AutoCloseable {
             throw OperationException.ofInvalidInput("the retention period and the backup interval must be at least 1s");
         }
         try (Archive archive = host.openArchive(request.access())) {
+            ArchiveSettings previous = record.findSettings();
+            // A new descriptor in an empty mount point would end the alert, and send the log to the local disk.
+            if (request.access().s3() == null
+                    && previous != null
+                    && previous.location().equals(request.access().location())
+                    && !archive.hasDescriptor()) {
+                throw OperationException.ofRefusal(
+                        "the group's archive at %s is missing on the primary %s; mount it there, or run 'quorate archive disable' first if it is lost"
+                                .formatted(previous.location(), host.config().id()));
+            }
             archive.initialize();
         }
         return changeSettings(epoch, createSettings(request));

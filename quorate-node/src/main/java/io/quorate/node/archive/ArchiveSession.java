@@ -29,6 +29,7 @@ final class ArchiveSession implements AutoCloseable {
     private final ArchiveSettings settings;
     private final Archive archive;
     private final LogArchiver log;
+    private final MarkerWriter markers;
     private final BackupScheduler backups;
     private final PeriodicTask uploadTask;
     private final PeriodicTask scheduleTask;
@@ -47,9 +48,14 @@ final class ArchiveSession implements AutoCloseable {
         this.archive = archive;
         long groupId = host.groupId().getAsLong();
         log = new LogArchiver(host, archive, settings, groupId, epoch, this::isActive);
+        markers = new MarkerWriter(host, archive, settings, groupId);
         backups = new BackupScheduler(
-                host, new BackupScheduler.Context(archive, settings, groupId, this::isActive), log, localWriter);
+                host,
+                new BackupScheduler.Context(archive, settings, groupId, this::isActive, markers),
+                log,
+                localWriter);
         uploadTask = startTask("archive the log", UPLOAD_INTERVAL, () -> {
+            markers.runRound();
             log.runRound();
             return true;
         });
@@ -106,10 +112,13 @@ final class ArchiveSession implements AutoCloseable {
         if (lag.compareTo(MAX_LAG) > 0) {
             descriptions.add("the archive is %d s behind".formatted(lag.toSeconds()));
         }
-        if (backups.hasGap()) {
-            descriptions.add(
-                    "the archived log has a gap; nothing after it can be restored until a base backup has finished");
-        }
+        backups.findObstacle()
+                .ifPresent(obstacle -> descriptions.add(
+                        obstacle + "; the present cannot be restored until a base backup has finished"));
+        markers.findClockDifference()
+                .ifPresent(difference -> descriptions.add(
+                        "the commit time is %d s ahead of the primary's clock; check the clocks, and restore that period with --before-index"
+                                .formatted(difference.toSeconds())));
         return descriptions;
     }
 

@@ -2,6 +2,7 @@ package io.quorate.node.archive;
 
 import io.quorate.base.Deadline;
 import io.quorate.base.OperationException;
+import io.quorate.cluster.admin.GroupEvent;
 import io.quorate.cluster.admin.Json;
 import io.quorate.node.archive.format.Archive;
 import io.quorate.node.archive.format.BaseManifest;
@@ -19,6 +20,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.StringJoiner;
@@ -29,7 +31,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * On the primary: has a replica write a base backup when the last one is too old or a gap follows it, and then prunes the
+ * On the primary: has a replica write a base backup when the last one is too old or damaged or a gap follows it, and then prunes the
  * archive. One thread runs the rounds, and the other methods are thread-safe.
  */
 final class BackupScheduler {
@@ -39,7 +41,8 @@ final class BackupScheduler {
     private static final long REQUEST_TIMEOUT_SECONDS = 10;
 
     /** What the rounds share with the {@link LogArchiver}. */
-    record Context(Archive archive, ArchiveSettings settings, long groupId, BooleanSupplier isActive) {}
+    record Context(
+            Archive archive, ArchiveSettings settings, long groupId, BooleanSupplier isActive, MarkerWriter markers) {}
 
     private final ArchiveHost host;
     private final Context context;
@@ -52,7 +55,10 @@ final class BackupScheduler {
     /** The {@link LogArchiver#getRunStartIndex} that a base backup is known to lead to, or -1. */
     private volatile long restorableRunStart = -1;
 
-    private volatile boolean hasGap;
+    /** The findings that the last listing reflects. */
+    private volatile List<GroupEvent> listedDivergences = List.of();
+
+    private volatile @Nullable String obstacle;
     private volatile @Nullable String backupNode;
 
     BackupScheduler(ArchiveHost host, Context context, LogArchiver log, BaseBackupWriter localWriter) {
@@ -63,12 +69,13 @@ final class BackupScheduler {
     }
 
     boolean isRestorable() {
-        return restorableRunStart == log.getRunStartIndex();
+        return restorableRunStart == log.getRunStartIndex()
+                && listedDivergences.equals(context.markers().listMarkedDivergences());
     }
 
-    /** Returns whether the archive has base backups, but none that the log continues up to the present. */
-    boolean hasGap() {
-        return hasGap;
+    /** Explains why none of the existing base backups leads to the present. */
+    Optional<String> findObstacle() {
+        return Optional.ofNullable(obstacle);
     }
 
     @Nullable
@@ -91,22 +98,30 @@ final class BackupScheduler {
     }
 
     private void maintainArchive() {
-        // Both are read before the listing, which need not show the objects that are written meanwhile.
+        // These are read before the listing, which need not show the objects that are written meanwhile.
         long runStartIndex = log.getRunStartIndex();
         long archivedIndex = log.getArchivedIndex();
+        List<GroupEvent> divergences = context.markers().listMarkedDivergences();
         context.archive().checkDescriptor();
         List<Timeline> timelines = context.archive().listTimelines();
         Optional<Timeline> current = timelines.stream()
                 .filter(timeline -> timeline.getGroupId() == context.groupId())
                 .filter(timeline -> !timeline.listBases().isEmpty())
                 .findFirst();
-        Optional<ObjectName.Base> newest =
-                current.map(timeline -> timeline.listBases().getLast());
+        Optional<ObjectName.Base> newest = current.flatMap(
+                timeline -> timeline.listIntactBases().reversed().stream().findFirst());
         boolean isComplete = newest.isPresent()
                 && current.orElseThrow().findWindow(newest.get()).getLastIndex()
                         >= Math.max(archivedIndex, runStartIndex);
         restorableRunStart = isComplete ? runStartIndex : -1;
-        hasGap = newest.isPresent() && !isComplete;
+        listedDivergences = divergences;
+        if (isComplete || current.isEmpty()) {
+            obstacle = null;
+        } else {
+            obstacle = newest.isPresent()
+                    ? "the archived log has a gap"
+                    : "the base backups are from a node that was found to differ";
+        }
         Duration untilDue = isComplete
                 ? Duration.between(
                         Instant.now(),
@@ -115,7 +130,7 @@ final class BackupScheduler {
                 : Duration.ZERO;
         // Pruning comes first, because a full archive takes no backup.
         try {
-            pruneArchive(timelines);
+            current.ifPresent(timeline -> pruneArchive(timelines, timeline));
         } finally {
             if (!untilDue.isPositive()) {
                 requestBackup(newest.flatMap(base -> BaseManifest.findManifest(context.archive(), base))
@@ -127,24 +142,24 @@ final class BackupScheduler {
     }
 
     /** A timeline outside the lineage may be the only copy of a lost cluster, or belong to another one. */
-    private void pruneArchive(List<Timeline> timelines) {
-        long cutoffMicros =
-                CommitTimes.toMicros(Instant.now().minus(context.settings().retention()));
-        Set<Long> ancestorIds;
+    private void pruneArchive(List<Timeline> timelines, Timeline current) {
+        Instant now = Instant.now();
+        if (context.isActive().getAsBoolean()) {
+            Pruner.pruneTimeline(
+                    context.archive(),
+                    current,
+                    CommitTimes.toMicros(now.minus(context.settings().retention())));
+        }
+        if (context.isActive().getAsBoolean() && isRestorable()) {
+            Pruner.pruneAncestors(context.archive(), timelines, current, listAncestorIds(), now);
+        }
+    }
+
+    private Set<Long> listAncestorIds() {
         try (ReadView view = host.store().openReadView()) {
-            ancestorIds = view.getHistory().listAncestors().stream()
+            return view.getHistory().listAncestors().stream()
                     .map(Ancestor::groupId)
                     .collect(Collectors.toSet());
-        }
-        for (Timeline timeline : timelines) {
-            if (!context.isActive().getAsBoolean()) {
-                return;
-            }
-            if (timeline.getGroupId() == context.groupId()) {
-                Pruner.pruneTimeline(context.archive(), timeline, cutoffMicros);
-            } else if (isRestorable() && ancestorIds.contains(timeline.getGroupId())) {
-                Pruner.pruneAncestor(context.archive(), timeline, cutoffMicros);
-            }
         }
     }
 
@@ -166,15 +181,23 @@ final class BackupScheduler {
                 String error = node.equals(self)
                         ? waitForBackup(() -> localWriter.answerRequest(request))
                         : waitForRemoteBackup(node, request);
-                if (error == null) {
+                if (error == null && hasBaseFrom(request.minimumIndex())) {
                     return;
                 }
-                failures.add(node.name() + ": " + error);
+                failures.add(node.name() + ": "
+                        + Objects.requireNonNullElse(
+                                error,
+                                "the primary does not find its backup at %s; check that every host has mounted the same directory"
+                                        .formatted(context.archive())));
             } finally {
                 backupNode = null;
             }
         }
         throw OperationException.ofFailure(failures.toString());
+    }
+
+    private boolean hasBaseFrom(long minimumIndex) {
+        return context.archive().listBases(context.groupId()).stream().anyMatch(base -> base.index() >= minimumIndex);
     }
 
     private @Nullable String waitForRemoteBackup(NodeId node, BaseBackupWriter.Request request) {

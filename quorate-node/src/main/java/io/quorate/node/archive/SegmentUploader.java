@@ -81,6 +81,7 @@ final class SegmentUploader {
         return segment.writeSegment().lastIndex();
     }
 
+    /** Omits the entries after the summaries have filled the segment. The next segment reads them again. */
     private void addEntries(CommittedLogReader log, List<LogEntry> entries) {
         record Described(ArchivedEntry entry, List<ChangeSummary> summaries) {}
         List<Described> described = new ArrayList<>(entries.size());
@@ -88,6 +89,7 @@ final class SegmentUploader {
         try (ReadView view = host.store().openReadView()) {
             LogHistory history = view.getHistory();
             ChangeSummarizer summarizer = new ChangeSummarizer(new ChangeReader(log), history);
+            long freeSummaryBytes = segment.getFreeSummaryBytes();
             for (LogEntry entry : entries) {
                 ArchivedEntry.Outcome outcome;
                 if (entry.index() <= history.getStartIndex() || entry.index() > view.getAppliedIndex()) {
@@ -100,6 +102,11 @@ final class SegmentUploader {
                 described.add(new Described(
                         new ArchivedEntry(entry, outcome),
                         outcome == ArchivedEntry.Outcome.APPLIED ? summarizer.summarizeEntry(entry) : List.of()));
+                freeSummaryBytes -=
+                        ChangeSummary.estimateBytes(described.getLast().summaries());
+                if (freeSummaryBytes <= 0) {
+                    break;
+                }
             }
         }
         for (Described next : described) {

@@ -347,7 +347,7 @@ final class DamageMonitor {
                 endQuarantine();
             }
         } else if (current == null && wasDamaged && !isDamageShared) {
-            startQuarantine(RepairArbiter.NO_DIFFERENCE, "a table file is corrupt");
+            startQuarantine(RepairArbiter.NO_DIFFERENCE, GroupEvent.CORRUPT_FILE_CAUSE);
         } else if (current != null && !current.isDivergent() && isDamageShared) {
             endQuarantine();
         }

@@ -54,6 +54,12 @@ public final class EventReplicator {
         ReplicatedEvents.open(store, new EventCodec(group));
     }
 
+    /** Returns the replicated events of one type. */
+    public static List<GroupEvent> readEvents(Store store, String group, GroupEvent.Type type) {
+        return ReplicatedEvents.readEvents(store, new EventCodec(group), type.name())
+                .toList();
+    }
+
     public PeriodicTask start() {
         node.network().serveRequests(SERVICE, Thread::startVirtualThread, (_, request) -> answerRequest(request));
         PeriodicTask task = PeriodicTask.start("replicate events", POLL_INTERVAL, this::replicateChanges);

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The newest events in the replicated state, from group version 4. An entry holds complete events, which replace those
@@ -74,9 +75,13 @@ final class ReplicatedEvents implements EntryHandler {
 
     @Override
     public void loadState() {
-        events = store.listMetadata(MetadataDigester.EVENT_PREFIX).values().stream()
-                .flatMap(record -> codec.decodeEvents(new ByteReader(record)).stream())
-                .collect(Collectors.toMap(GroupEvent::getKey, Function.identity()));
+        events = readEvents(store, codec, "").collect(Collectors.toMap(GroupEvent::getKey, Function.identity()));
+    }
+
+    /** Reads the stored events whose type starts with {@code typePrefix}. */
+    static Stream<GroupEvent> readEvents(Store store, EventCodec codec, String typePrefix) {
+        return store.listMetadata(MetadataDigester.EVENT_PREFIX + typePrefix).values().stream()
+                .flatMap(record -> codec.decodeEvents(new ByteReader(record)).stream());
     }
 
     @Override

@@ -7,6 +7,8 @@ import io.quorate.cluster.admin.Json;
 import io.quorate.cluster.admin.archive.ArchiveAccess;
 import io.quorate.node.archive.storage.ObjectStore;
 import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -47,10 +49,14 @@ public final class Archive implements AutoCloseable {
 
     /** Proves that the archive can be written, and refuses one that has another key. */
     public void initialize() {
-        if (objects.findObject(ObjectStore.DESCRIPTOR_NAME) != null) {
+        if (hasDescriptor()) {
             checkDescriptor();
         }
         putEncrypted(ObjectStore.DESCRIPTOR_NAME, ByteBuffer.allocate(0));
+    }
+
+    public boolean hasDescriptor() {
+        return objects.findObject(ObjectStore.DESCRIPTOR_NAME) != null;
     }
 
     /** Throws unless the archive exists and has this key. */
@@ -70,6 +76,25 @@ public final class Archive implements AutoCloseable {
 
     public void writeObject(ObjectName name, ByteBuffer content) {
         putEncrypted(name.formatName(), content);
+    }
+
+    /** Writes an object whose name is all of its information. */
+    public void writeMarker(ObjectName name) {
+        writeObject(name, ByteBuffer.allocate(0));
+    }
+
+    /** Records that the timeline needs its objects for {@code duration}, in place of an earlier duration. */
+    public void writeRetention(long groupId, Duration duration) {
+        List<ObjectName> previous = listNames(ObjectName.Retention.formatDirectory(groupId));
+        long startMicros = new Timeline(
+                        groupId,
+                        Stream.<ObjectName>concat(previous.stream(), listBases(groupId).stream())
+                                .toList())
+                .findStartMicros()
+                .orElse(CommitTimes.toMicros(Instant.now()));
+        ObjectName name = new ObjectName.Retention(groupId, startMicros, duration.toSeconds());
+        writeMarker(name);
+        deleteObjects(previous.stream().filter(other -> !other.equals(name)));
     }
 
     public void writeJson(ObjectName name, Object value) {

@@ -1,6 +1,7 @@
 package io.quorate.node.archive.format;
 
 import java.time.Instant;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,4 +17,13 @@ public record ChangeSummary(
         String table,
         @Nullable String account,
         @Nullable Long rowCount,
-        String description) {}
+        String description) {
+    /** The names, numbers and account of one summary in JSON. */
+    private static final int FIXED_BYTES = 160;
+
+    public static long estimateBytes(List<ChangeSummary> summaries) {
+        return summaries.stream()
+                .mapToLong(summary -> FIXED_BYTES + 3L * summary.table.length() + summary.description.length())
+                .sum();
+    }
+}

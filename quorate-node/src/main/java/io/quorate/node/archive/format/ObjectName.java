@@ -8,8 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The name of an archived object, below {@code LOCATION/GROUP/GROUP_ID}. Names alone show what can be restored. They are
- * {@code log/FIRST-LAST-TIME-HAS_CHANGES}, {@code changes/FIRST-LAST}, {@code entries/INDEX-PART}, {@code base/INDEX-TIME} and
- * {@code files/TIME-ID-PART}, with times in microseconds since 1970.
+ * {@code log/FIRST-LAST-TIME-HAS_CHANGES}, {@code changes/FIRST-LAST}, {@code entries/INDEX-PART}, {@code base/INDEX-TIME},
+ * {@code files/TIME-ID-PART}, and the empty objects {@code retention/TIME-SECONDS}, {@code damaged/INDEX} and
+ * {@code clock/TIME-TIME}, with times in microseconds since 1970.
  */
 public sealed interface ObjectName {
     long groupId();
@@ -75,6 +76,34 @@ public sealed interface ObjectName {
         }
     }
 
+    /** The timeline began at {@code startMicros}, and its group needs each object for {@code seconds}. */
+    record Retention(long groupId, long startMicros, long seconds) implements ObjectName {
+        @Override
+        public String formatName() {
+            return formatPath(groupId, "retention", startMicros, seconds);
+        }
+
+        static String formatDirectory(long groupId) {
+            return formatPath(groupId, "retention");
+        }
+    }
+
+    /** The base backup at {@code index} is from a node that was later found to differ from its peers. */
+    record DamagedBase(long groupId, long index) implements ObjectName {
+        @Override
+        public String formatName() {
+            return formatPath(groupId, "damaged", index);
+        }
+    }
+
+    /** A primary's clock showed {@code firstMicros} when the commit time was {@code lastMicros}, so the times between may be wrong. */
+    record ClockConflict(long groupId, long firstMicros, long lastMicros) implements ObjectName {
+        @Override
+        public String formatName() {
+            return formatPath(groupId, "clock", firstMicros, lastMicros);
+        }
+    }
+
     private static String formatPath(long groupId, String directory, long... numbers) {
         StringJoiner name = new StringJoiner("-", NodeStatus.formatGroupId(groupId) + "/" + directory + "/", "");
         for (long number : numbers) {
@@ -102,6 +131,9 @@ public sealed interface ObjectName {
                 case "entries" -> new EntryPart(groupId, numbers[0], numbers[1]);
                 case "base" -> new Base(groupId, numbers[0], numbers[1]);
                 case "files" -> new FilePart(groupId, numbers[0], numbers[1], numbers[2]);
+                case "retention" -> new Retention(groupId, numbers[0], numbers[1]);
+                case "damaged" -> new DamagedBase(groupId, numbers[0]);
+                case "clock" -> new ClockConflict(groupId, numbers[0], numbers[1]);
                 default -> null;
             };
             return parsed != null && parsed.formatName().equals(name) ? parsed : null;

@@ -13,12 +13,17 @@ import java.util.stream.LongStream;
 /** Collects consecutive entries into segments, and reads them back. Not thread-safe. */
 public final class SegmentCodec {
     private static final int TARGET_BYTES = 8 << 20;
+
+    /** Summaries can be 50 times the size of their entries, and are held as objects, as JSON and encrypted. */
+    private static final int TARGET_SUMMARY_BYTES = 2 << 20;
+
     private static final List<ArchivedEntry.Outcome> OUTCOMES = List.of(ArchivedEntry.Outcome.values());
 
     private final Archive archive;
     private final long groupId;
     private final ByteWriter buffer = new ByteWriter();
     private final List<ChangeSummary> changes = new ArrayList<>();
+    private long summaryBytes;
     private long firstIndex;
     private long lastIndex;
     private long lastTimeMicros;
@@ -49,6 +54,7 @@ public final class SegmentCodec {
             }
         }
         changes.addAll(summaries);
+        summaryBytes += ChangeSummary.estimateBytes(summaries);
         lastIndex = entry.index();
         lastTimeMicros = Math.max(lastTimeMicros, archived.readCommitTimeMicros());
     }
@@ -58,7 +64,11 @@ public final class SegmentCodec {
     }
 
     public boolean isFull() {
-        return buffer.length() >= TARGET_BYTES - (TARGET_BYTES >> 4);
+        return buffer.length() >= TARGET_BYTES - (TARGET_BYTES >> 4) || getFreeSummaryBytes() <= 0;
+    }
+
+    public long getFreeSummaryBytes() {
+        return TARGET_SUMMARY_BYTES - summaryBytes;
     }
 
     /** Uploads the collected entries, and starts the next segment. */
@@ -76,6 +86,7 @@ public final class SegmentCodec {
     public void discardEntries() {
         buffer.reset();
         changes.clear();
+        summaryBytes = 0;
     }
 
     /** Downloads and authenticates a segment. The iterator downloads each large entry when it reaches it. */

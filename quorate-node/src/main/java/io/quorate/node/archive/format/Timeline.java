@@ -1,9 +1,15 @@
 package io.quorate.node.archive.format;
 
 import io.quorate.cluster.admin.NodeStatus;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** The objects of one group id. A recovery or restore starts another timeline, because it reuses log indexes. Immutable. */
@@ -35,6 +41,7 @@ public final class Timeline {
     private final long groupId;
     private final List<ObjectName> names;
     private final List<ObjectName.Base> bases;
+    private final List<ObjectName.Base> intactBases;
     private final List<ObjectName.Segment> segments;
 
     public Timeline(long groupId, List<ObjectName> names) {
@@ -42,6 +49,12 @@ public final class Timeline {
         this.names = names;
         bases = selectNames(ObjectName.Base.class)
                 .sorted(Comparator.comparingLong(ObjectName.Base::index))
+                .toList();
+        Set<Long> damagedIndexes = selectNames(ObjectName.DamagedBase.class)
+                .map(ObjectName.DamagedBase::index)
+                .collect(Collectors.toSet());
+        intactBases = bases.stream()
+                .filter(base -> !damagedIndexes.contains(base.index()))
                 .toList();
         segments = selectNames(ObjectName.Segment.class)
                 .sorted(Comparator.comparingLong(ObjectName.Segment::firstIndex))
@@ -59,6 +72,49 @@ public final class Timeline {
     /** Returns the base backups, oldest first. */
     public List<ObjectName.Base> listBases() {
         return bases;
+    }
+
+    /** Returns the base backups that are not {@link ObjectName.DamagedBase}, oldest first. */
+    public List<ObjectName.Base> listIntactBases() {
+        return intactBases;
+    }
+
+    /** Returns this timeline with every base backup counted as intact. */
+    public Timeline ignoreDamage() {
+        return new Timeline(
+                groupId,
+                names.stream()
+                        .filter(name -> !(name instanceof ObjectName.DamagedBase))
+                        .toList());
+    }
+
+    public List<ObjectName.ClockConflict> listClockConflicts() {
+        return selectNames(ObjectName.ClockConflict.class).toList();
+    }
+
+    /** Returns the time for which the group needs each object, or nothing if only release 0.3.0 has written them. */
+    public Optional<Duration> findRetention() {
+        return selectNames(ObjectName.Retention.class)
+                .map(retention -> Duration.ofSeconds(retention.seconds()))
+                .max(Comparator.naturalOrder());
+    }
+
+    /** Returns the earliest time at which the group is known to have archived. */
+    OptionalLong findStartMicros() {
+        return LongStream.concat(
+                        selectNames(ObjectName.Retention.class).mapToLong(ObjectName.Retention::startMicros),
+                        bases.stream().mapToLong(ObjectName.Base::timeMicros))
+                .min();
+    }
+
+    public boolean startsBefore(Timeline other) {
+        return findStartMicros().orElse(Long.MAX_VALUE)
+                < other.findStartMicros().orElse(Long.MAX_VALUE);
+    }
+
+    /** Returns whether this timeline has no entry from after the start of {@code other}, which is so if that has replaced it. */
+    public boolean endsBefore(Timeline other) {
+        return getLastTimeMicros() < other.findStartMicros().orElse(Long.MAX_VALUE);
     }
 
     /** Returns the segments by their first index. */
@@ -91,10 +147,10 @@ public final class Timeline {
         return new Window(base, chain);
     }
 
-    /** Returns the largest windows, oldest first. */
+    /** Returns the largest windows of the intact base backups, oldest first. */
     public List<Window> listWindows() {
         List<Window> windows = new ArrayList<>();
-        for (ObjectName.Base base : bases) {
+        for (ObjectName.Base base : intactBases) {
             if (windows.isEmpty() || base.index() > windows.getLast().getLastIndex()) {
                 windows.add(findWindow(base));
             }

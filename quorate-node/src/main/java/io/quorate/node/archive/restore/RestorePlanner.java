@@ -1,14 +1,17 @@
 package io.quorate.node.archive.restore;
 
 import io.quorate.base.OperationException;
+import io.quorate.cluster.admin.NodeStatus;
+import io.quorate.node.archive.format.CommitTimes;
 import io.quorate.node.archive.format.ObjectName;
 import io.quorate.node.archive.format.Timeline;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -20,33 +23,91 @@ public final class RestorePlanner {
     /**
      * Returns every way to the point, the one with the newest base backup first, or refuses.
      *
-     * @param timelines ordered by their last time
-     * @param currentGroupId the id of the running group, which is preferred if several timelines have the point
+     * @param currentGroupId the generation that is the group's data, or null if that is unknown
      */
     public static List<Timeline.Window> planRestore(
             List<Timeline> timelines, RestorePoint point, @Nullable Long currentGroupId) {
-        Optional<Timeline> latest = timelines.stream()
-                .max(Comparator.comparing((Timeline timeline) -> Objects.equals(timeline.getGroupId(), currentGroupId))
-                        .thenComparingLong(Timeline::getLastTimeMicros));
-        List<Timeline> candidates = timelines.stream()
-                .filter(timeline -> !point.equals(RestorePoint.LATEST) || latest.equals(Optional.of(timeline)))
-                .filter(timeline ->
-                        timeline.listWindows().stream().anyMatch(window -> point.isWithin(timeline, window)))
-                .toList();
-        if (candidates.isEmpty()) {
-            throw OperationException.ofRefusal("cannot restore %s: %s".formatted(point, describeWindows(timelines)));
-        }
-        Timeline timeline = candidates.stream()
-                .filter(candidate -> candidates.size() == 1 || Objects.equals(candidate.getGroupId(), currentGroupId))
-                .findFirst()
-                .orElseThrow(() -> OperationException.ofRefusal(
-                        "several generations of the group have %s; choose one with --group-id: %s"
-                                .formatted(point, describeWindows(candidates))));
-        return timeline.listBases().reversed().stream()
+        Timeline timeline = selectTimeline(timelines, point, currentGroupId);
+        checkClockConflicts(timeline, point);
+        return timeline.listIntactBases().reversed().stream()
                 .map(timeline::findWindow)
                 .filter(window -> point.isWithin(timeline, window))
                 .map(window -> limitWindow(window, point))
                 .toList();
+    }
+
+    private static Timeline selectTimeline(
+            List<Timeline> timelines, RestorePoint point, @Nullable Long currentGroupId) {
+        Optional<Timeline> current = timelines.stream()
+                .filter(timeline -> Objects.equals(timeline.getGroupId(), currentGroupId))
+                .findFirst();
+        if (current.filter(timeline -> hasPoint(timeline, point)).isPresent()) {
+            return current.orElseThrow();
+        }
+        boolean isLatest = point.equals(RestorePoint.LATEST);
+        // The point's own generation must not lose to another one merely because its base backups are damaged.
+        List<Timeline> candidates = timelines.stream()
+                .filter(timeline -> hasPoint(timeline.ignoreDamage(), point))
+                .toList();
+        if (candidates.isEmpty()) {
+            throw OperationException.ofRefusal("cannot restore %s: %s".formatted(point, describeWindows(timelines)));
+        }
+        Timeline candidate = current.filter(candidates::contains).orElse(candidates.getFirst());
+        if (!current.equals(Optional.of(candidate))) {
+            if (currentGroupId != null
+                    && (isLatest
+                            || current.filter(own -> own.startsBefore(candidate))
+                                    .isPresent())) {
+                throw OperationException.ofRefusal(
+                        "the group's generation has group_id=%s, which lacks %s in this archive; pass --from, or choose another generation with --group-id: %s"
+                                .formatted(
+                                        NodeStatus.formatGroupId(currentGroupId), point, describeWindows(timelines)));
+            }
+            if (candidates.size() > 1 || timelines.stream().anyMatch(other -> isRival(other, candidate, isLatest))) {
+                throw OperationException.ofRefusal(
+                        "several generations of the group may have %s; choose one with --group-id: %s"
+                                .formatted(point, describeWindows(timelines)));
+            }
+        }
+        if (!hasPoint(candidate, point)) {
+            throw OperationException.ofRefusal(
+                    "cannot restore %s: its base backups are from a node that was later found to differ, and may lack rows; pass --allow-unconfirmed to use them"
+                            .formatted(point));
+        }
+        return candidate;
+    }
+
+    private static boolean hasPoint(Timeline timeline, RestorePoint point) {
+        return timeline.listWindows().stream().anyMatch(window -> point.isWithin(timeline, window));
+    }
+
+    /** A generation that began while an earlier one continued can be the copy of a restore test. */
+    private static boolean isRival(Timeline other, Timeline candidate, boolean isLatest) {
+        return !other.equals(candidate)
+                && (isLatest || (other.startsBefore(candidate) && !other.endsBefore(candidate)));
+    }
+
+    /** Refuses a time if the entries on either side of it may have been given the time of a wrong clock. */
+    private static void checkClockConflicts(Timeline timeline, RestorePoint point) {
+        if (point.lastTimeMicros() == Long.MAX_VALUE) {
+            return;
+        }
+        NavigableSet<Long> times = Stream.concat(
+                        timeline.listBases().stream().map(ObjectName.Base::timeMicros),
+                        timeline.listSegments().stream().map(ObjectName.Segment::lastTimeMicros))
+                .collect(Collectors.toCollection(TreeSet::new));
+        long previousMicros = Objects.requireNonNullElse(times.floor(point.lastTimeMicros()), point.lastTimeMicros());
+        long nextMicros = Objects.requireNonNullElse(times.higher(point.lastTimeMicros()), point.lastTimeMicros());
+        for (ObjectName.ClockConflict conflict : timeline.listClockConflicts()) {
+            if (conflict.firstMicros() <= nextMicros && conflict.lastMicros() >= previousMicros) {
+                throw OperationException.ofRefusal(
+                        "cannot restore %s: the primaries' clocks disagreed, so the commit times from %s to %s may be wrong; pass --before-index with an index from 'quorate archive changes'"
+                                .formatted(
+                                        point,
+                                        CommitTimes.toInstant(conflict.firstMicros()),
+                                        CommitTimes.toInstant(conflict.lastMicros())));
+            }
+        }
     }
 
     /** Leaves out the segments after the point, so that their damage does not prevent the restore. */

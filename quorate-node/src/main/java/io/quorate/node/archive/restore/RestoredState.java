@@ -4,6 +4,7 @@ import io.quorate.base.Aead;
 import io.quorate.base.OperationException;
 import io.quorate.base.Parallel;
 import io.quorate.cluster.admin.NodeStatus;
+import io.quorate.importer.ImportPayloads;
 import io.quorate.node.archive.format.Archive;
 import io.quorate.node.archive.format.BaseManifest;
 import io.quorate.node.archive.format.CommitTimes;
@@ -138,6 +139,13 @@ public final class RestoredState implements AutoCloseable {
     /** Returns the commit time of the last restored entry. */
     public Instant getTime() {
         return CommitTimes.toInstant(store.getCommitTimeMicros());
+    }
+
+    /** Refuses a point at which an import had written only a part of any database. */
+    public void checkImports() {
+        store.getCatalog()
+                .listDatabases()
+                .forEach(database -> ImportPayloads.checkTablesAreComplete(store, database.name()));
     }
 
     /** Turns the state into an ordinary backup in {@code directory}, and closes it. */

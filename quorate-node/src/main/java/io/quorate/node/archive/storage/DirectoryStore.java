@@ -26,8 +26,9 @@ final class DirectoryStore implements ObjectStore {
     @Override
     public void putObject(String name, byte[] content) {
         if (!name.equals(DESCRIPTOR_NAME) && !Files.exists(root.resolve(DESCRIPTOR_NAME))) {
-            throw OperationException.ofFailure("%s is missing; mount the archive, or run 'quorate archive enable' again"
-                    .formatted(root.resolve(DESCRIPTOR_NAME)));
+            throw OperationException.ofFailure(
+                    "%s is missing; mount the archive, or disable and enable it if it is lost"
+                            .formatted(root.resolve(DESCRIPTOR_NAME)));
         }
         Path file = root.resolve(name);
         try {

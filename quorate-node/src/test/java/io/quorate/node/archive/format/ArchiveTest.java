@@ -14,14 +14,19 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ArchiveTest {
     private static final String KEY = "0123456789abcdef".repeat(4);
@@ -125,6 +130,54 @@ class ArchiveTest {
 
         assertThatThrownBy(() -> writeSegment(createEntry(1, 1))).hasMessageContaining("mount the archive");
         assertThat(directory).isEmptyDirectory();
+    }
+
+    @Test
+    void endsASegmentWhoseSummariesAreLarge() throws IOException {
+        SegmentCodec codec = new SegmentCodec(archive, GROUP_ID);
+        for (long index = 1; index < 10_000 && !codec.isFull(); index++) {
+            ChangeSummary summary = new ChangeSummary(
+                    index, Instant.now(), "日".repeat(129), "admin", 1L, "inserted=0 updated=0 deleted=1");
+            codec.addEntry(createEntry(index, 300), Collections.nCopies(20, summary));
+        }
+
+        assertThat(Files.size(resolveObject(codec.writeSegment().toChanges()))).isBetween(1L << 20, 3L << 20);
+    }
+
+    /** The ancestor's last entry has the time 10 µs, and the retention of the current timeline is 1 s. */
+    @ParameterizedTest
+    @CsvSource({"1, 20, true", "3600, 20, false", "1, 5, false", ", 20, false"})
+    void prunesOnlyAnEndedAncestorWhoseOwnRetentionHasPassed(
+            Long retentionSeconds, long successorStartMicros, boolean isDeleted) {
+        writeBase(1);
+        if (retentionSeconds != null) {
+            archive.writeRetention(GROUP_ID, Duration.ofDays(1));
+            archive.writeRetention(GROUP_ID, Duration.ofSeconds(retentionSeconds));
+        }
+        archive.writeMarker(new ObjectName.Retention(2, successorStartMicros, 1));
+        List<Timeline> timelines = archive.listTimelines();
+
+        Pruner.pruneAncestors(archive, timelines, timelines.getFirst(), Set.of(GROUP_ID), Instant.ofEpochSecond(60));
+
+        assertThat(archive.listTimelines()).hasSize(isDeleted ? 1 : 2);
+        assertThat(archive.listBases(GROUP_ID)).hasSize(isDeleted ? 0 : 1);
+    }
+
+    @Test
+    void keepsAnIntactBaseInPlaceOfALaterDamagedOrUnreadableOne() throws IOException {
+        ObjectName.Base intact = writeBase(1);
+        ObjectName.Base later = writeBase(2);
+        ObjectName marker = new ObjectName.DamagedBase(GROUP_ID, 2);
+        archive.writeMarker(marker);
+
+        Pruner.pruneTimeline(archive, archive.listTimelines().getFirst(), 100);
+        Files.delete(resolveObject(marker));
+        Files.writeString(resolveObject(later), "damaged");
+        assertThatThrownBy(() ->
+                        Pruner.pruneTimeline(archive, archive.listTimelines().getFirst(), 100))
+                .hasMessageContaining("fails its authentication");
+
+        assertThat(archive.listBases(GROUP_ID)).containsExactly(intact, later);
     }
 
     @Test

@@ -111,10 +111,73 @@ class RestorePlannerTest {
                         .base()
                         .groupId())
                 .isEqualTo(1);
-        assertThat(RestorePlanner.planRestore(timelines, RestorePoint.LATEST, null)
-                        .getFirst()
-                        .base()
-                        .groupId())
-                .isEqualTo(2);
+        assertThatThrownBy(() -> RestorePlanner.planRestore(timelines, RestorePoint.LATEST, null))
+                .hasMessageContaining("--group-id");
+    }
+
+    @Test
+    void refusesTheLatestPointOfAnArchiveThatLacksTheCurrentGeneration() {
+        List<Timeline> timelines = List.of(new Timeline(1, List.of(createBase(2), createSegment(3, 9))));
+
+        assertThatThrownBy(() -> RestorePlanner.planRestore(timelines, RestorePoint.LATEST, 2L))
+                .hasMessageContaining("group_id=0000000000000002, which lacks the latest point");
+        assertWindowsReach(RestorePlanner.planRestore(timelines, createTimePoint(50), 2L), 5);
+    }
+
+    @Test
+    void takesNoTimeFromAGenerationThatBeganWhileTheGroupContinued() {
+        Timeline original = new Timeline(1, List.of(createBase(2), createSegment(3, 9)));
+        ObjectName lastSegment = new ObjectName.Segment(2, 6, 7, 200, false);
+        List<Timeline> withCopy =
+                List.of(original, new Timeline(2, List.of(new ObjectName.Base(2, 5, 60), lastSegment)));
+        List<Timeline> withSuccessor =
+                List.of(original, new Timeline(2, List.of(new ObjectName.Base(2, 5, 91), lastSegment)));
+
+        for (Long currentGroupId : new Long[] {null, 1L}) {
+            assertThatThrownBy(() -> RestorePlanner.planRestore(withCopy, createTimePoint(150), currentGroupId))
+                    .hasMessageContaining("--group-id");
+            assertWindowsReach(RestorePlanner.planRestore(withCopy, createTimePoint(50), currentGroupId), 5);
+        }
+        assertWindowsReach(RestorePlanner.planRestore(withSuccessor, createTimePoint(150), null), 7);
+    }
+
+    @Test
+    void usesNoBaseOfADamagedNode() {
+        ObjectName[] names = {
+            createBase(2),
+            createBase(4),
+            createBase(7),
+            createSegment(3, 9),
+            new ObjectName.DamagedBase(1, 2),
+            new ObjectName.DamagedBase(1, 7)
+        };
+
+        assertThat(planRestore(RestorePoint.LATEST, names))
+                .extracting(Timeline.Window::base)
+                .containsExactly(createBase(4));
+        assertThatThrownBy(() -> planRestore(createTimePoint(30), names)).hasMessageContaining("--allow-unconfirmed");
+    }
+
+    @Test
+    void refusesOnlyTheTimesBesideEntriesOfAWrongClock() {
+        // The entries 5 to 8 have the time of a clock that showed 1000 at the time 50.
+        ObjectName[] names = {
+            createBase(1),
+            createSegment(2, 3),
+            createSegment(4, 4),
+            new ObjectName.Segment(1, 5, 8, 1000, false),
+            new ObjectName.Segment(1, 9, 9, 1100, false),
+            new ObjectName.Segment(1, 10, 10, 1200, false),
+            new ObjectName.ClockConflict(1, 60, 1000)
+        };
+
+        for (long micros : new long[] {55, 500, 1000}) {
+            assertThatThrownBy(() -> planRestore(createTimePoint(micros), names))
+                    .hasMessageContaining("--before-index");
+        }
+        assertWindowsReach(planRestore(createTimePoint(30), names), 3);
+        assertWindowsReach(planRestore(createTimePoint(1100), names), 9);
+        assertWindowsReach(planRestore(RestorePoint.beforeIndex(7), names), 6);
+        assertWindowsReach(planRestore(RestorePoint.LATEST, names), 10);
     }
 }
