@@ -2,12 +2,10 @@ package io.quorate.language.expression;
 
 import io.quorate.schema.ColumnType;
 import io.quorate.schema.TypeKind;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,25 +20,25 @@ public record Expression(
 
     /** Returns the value at {@code position} of the row. */
     public static Expression ofColumn(ColumnType type, boolean nullable, int position) {
-        return new Expression(
-                type,
-                nullable,
-                false,
-                Types.isStringLike(type) ? Coercibility.IMPLICIT : Coercibility.NUMERIC,
-                new Evaluator.ColumnValue(position));
+        return ofColumn(type, nullable, position, Coercibility.ofColumn(type));
+    }
+
+    public static Expression ofColumn(ColumnType type, boolean nullable, int position, Coercibility coercibility) {
+        return new Expression(type, nullable, false, coercibility, new Evaluator.ColumnValue(position));
+    }
+
+    /** Returns the value at {@code position} of a row to which a query has written the results of this expression. */
+    public Expression toResultColumn(int position) {
+        return ofColumn(type, true, position, Coercibility.ofPassedValue(List.of(this), type));
     }
 
     /** Returns a nullable expression that is a pure function of {@code operands}. */
     public static Expression deriveFrom(List<Expression> operands, ColumnType type, Evaluator evaluator) {
-        Coercibility strongest = Stream.concat(
-                        Stream.of(Coercibility.COERCIBLE), operands.stream().map(Expression::coercibility))
-                .min(Comparator.naturalOrder())
-                .orElseThrow();
         return new Expression(
                 type,
                 true,
                 operands.stream().allMatch(Expression::constant),
-                Types.isStringLike(type) ? strongest : Coercibility.NUMERIC,
+                Coercibility.ofResult(operands, type),
                 evaluator);
     }
 

@@ -125,6 +125,21 @@ public final class ValueFormat {
         return excessLength <= 0 ? scientific : formatScientific(roundDigits(value, digits.precision() - excessLength));
     }
 
+    /** Returns as many digits of {@code value} as fit in {@code maxLength} characters, which is at least {@link #MAX_FLOAT_LENGTH}. */
+    public static String formatToFit(double value, int maxLength) {
+        String text = formatFloatingPoint(value, maxLength);
+        BigDecimal digits = new BigDecimal(text);
+        int integerLength = Math.max(getExponent(digits), 0) + (value < 0 ? 2 : 1);
+        // Without an exponent, at least as many digits of such a number fit.
+        boolean prefersPlain = text.contains("e") && getExponent(digits) >= -3 && integerLength <= maxLength;
+        return prefersPlain && formatFloatingPoint(value, Integer.MAX_VALUE).length() > maxLength
+                ? new BigDecimal(value)
+                        .setScale(Math.max(maxLength - integerLength - 1, 0), RoundingMode.HALF_EVEN)
+                        .stripTrailingZeros()
+                        .toPlainString()
+                : text;
+    }
+
     /** Java prints at least two digits, although one can identify a subnormal number. */
     private static BigDecimal findShortestDigits(double value) {
         return Math.abs(value) < Double.MIN_NORMAL

@@ -117,7 +117,7 @@ final class ConditionAnalyzer {
             return UNRESTRICTED;
         }
         Expression column = binder.bindNode(membership.operand());
-        Expression candidate = Expression.ofColumn(candidates.values().type(), true, 0);
+        Expression candidate = candidates.values().toResultColumn(0);
         Comparison comparison = Comparison.of(List.of(column, candidate), "=");
         return comparison.matchesIndexOrder(column.type()) && !roundsColumn(comparison, column)
                 ? List.of(List.of(new KeyCondition(

@@ -1,6 +1,7 @@
 package io.quorate.sql.plan;
 
 import io.quorate.base.SqlException;
+import io.quorate.language.expression.Coercibility;
 import io.quorate.language.expression.CollationRules;
 import io.quorate.language.expression.Conversions;
 import io.quorate.language.expression.Expression;
@@ -27,7 +28,7 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A bound aggregate: its result type, and a factory of the state of one group. */
-record AggregateFunction(ColumnType type, Function<ExecutionContext, Accumulator> factory) {
+record AggregateFunction(ColumnType type, Coercibility coercibility, Function<ExecutionContext, Accumulator> factory) {
     /** The digits that MySQL adds to the precision of a sum. */
     private static final int SUM_DIGITS = 22;
 
@@ -53,6 +54,10 @@ record AggregateFunction(ColumnType type, Function<ExecutionContext, Accumulator
     private interface Finisher {
         @Nullable
         Object finishResult(@Nullable Object combined, long count);
+    }
+
+    AggregateFunction(ColumnType type, Function<ExecutionContext, Accumulator> factory) {
+        this(type, Coercibility.ofColumn(type), factory);
     }
 
     /** {@code conversion} applies to each argument. */
@@ -99,7 +104,10 @@ record AggregateFunction(ColumnType type, Function<ExecutionContext, Accumulator
             // MySQL treats all values with the highest bit set as one.
             throw SqlException.unsupported(call.name() + "(DISTINCT) of a BIT(64) value; add 0 to make it a number");
         }
-        return call.distinct() ? function.skipDuplicates(arguments) : function;
+        return new AggregateFunction(
+                function.type,
+                Coercibility.ofPassedValue(arguments, function.type),
+                (call.distinct() ? function.skipDuplicates(arguments) : function).factory);
     }
 
     private AggregateFunction skipDuplicates(List<Expression> arguments) {

@@ -105,8 +105,7 @@ final class Aggregation {
     }
 
     private Expression bindVolatileKey(int index) {
-        return Expression.ofColumn(
-                volatileKeys.get(index).type(), true, scope.getEntries().size() + index);
+        return volatileKeys.get(index).toResultColumn(scope.getEntries().size() + index);
     }
 
     /** Returns a resolver that also accepts aggregates. */
@@ -127,7 +126,11 @@ final class Aggregation {
     }
 
     boolean isGrouped() {
-        return !groupBy.isEmpty() || !indexesByCall.isEmpty();
+        return !groupBy.isEmpty() || hasAggregates();
+    }
+
+    boolean hasAggregates() {
+        return !indexesByCall.isEmpty();
     }
 
     /** Returns whether input in the order of {@link #listGroupOrder} gives groups in the order of {@code orderBy}. */
@@ -198,7 +201,8 @@ final class Aggregation {
             scope.recordOuterAggregate();
         }
         int position = scope.getEntries().size() + volatileKeys.size() + index;
-        return Expression.ofColumn(functions.get(index).type(), !call.name().equals("COUNT"), position)
+        AggregateFunction function = functions.get(index);
+        return Expression.ofColumn(function.type(), !call.name().equals("COUNT"), position, function.coercibility())
                 .withEvaluator(new Evaluator.ColumnValue(position, true, Evaluator.ColumnValue.NO_SLOT));
     }
 }

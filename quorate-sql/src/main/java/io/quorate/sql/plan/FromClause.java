@@ -169,7 +169,8 @@ final class FromClause {
                                     entry.database(),
                                     entry.tableAlias(),
                                     new ResultColumn(column.name(), column.type(), true, column.origin()),
-                                    false)
+                                    false,
+                                    entry.coercibility())
                             : entry);
         }
     }

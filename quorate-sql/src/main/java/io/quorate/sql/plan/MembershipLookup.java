@@ -52,7 +52,8 @@ record MembershipLookup(PlanNode rows, int valueSlot, long maxLookupCount) {
         }
         PlanningContext planning = scope.getPlanning();
         ResultColumn value = ResultColumn.of(VALUE.name(), operand.type());
-        Scope valueScope = new Scope(planning, Scope.listEntries(null, "#in", List.of(value)), scope);
+        Scope valueScope =
+                new Scope(planning, List.of(new Scope.Entry(null, "#in", value, false, operand.coercibility())), scope);
         int mark = planning.references().getMark();
         PlanNode rows = QueryPlanner.planNestedQuery(
                         query.withSelection(

@@ -24,10 +24,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Plans a SELECT as a pipeline: scan, group, HAVING, projection, DISTINCT, sort and LIMIT. As in MySQL, the projection comes last where that is possible. */
 public final class QueryPlanner {
+    /** What reads the results of a query. */
+    private enum Role {
+        OUTERMOST,
+        NESTED,
+        /** The subquery of IN, ANY or ALL, from which MySQL removes DISTINCT and a GROUP BY without aggregates. */
+        COMPARED
+    }
+
     private final Statement.Select query;
     private final FromClause from;
     private final Scope scope;
-    private final boolean isOutermost;
+    private final Role role;
     private final SelectList selectList;
     private final Aggregation aggregation;
     private final Windows windows;
@@ -51,9 +59,9 @@ public final class QueryPlanner {
     private final boolean[] projectedColumns;
 
     private QueryPlanner(
-            Statement.Select query, FromClause from, boolean isOutermost, UnaryOperator<Expression> outputConversion) {
+            Statement.Select query, FromClause from, Role role, UnaryOperator<Expression> outputConversion) {
         this.query = query;
-        this.isOutermost = isOutermost;
+        this.role = role;
         this.from = from;
         scope = from.getScope();
         scope.setSelectItems(query.items());
@@ -85,12 +93,12 @@ public final class QueryPlanner {
 
     public static QueryPlan planQuery(Statement.Select query, PlanningContext planning) {
         return UnsignedResultGuard.guardResults(
-                query, planQuery(query, planning, null, true, Conversions::toOutput), planning);
+                query, planQuery(query, planning, null, Role.OUTERMOST, Conversions::toOutput), planning);
     }
 
     /** Plans the query of an INSERT, whose decimals keep all their digits until they are stored. */
     public static QueryPlan planInsertSource(Statement.Select query, PlanningContext planning) {
-        return planQuery(query, planning, null, true, ClientText::guardOperand);
+        return planQuery(query, planning, null, Role.OUTERMOST, ClientText::guardOperand);
     }
 
     /** Returns the columns of an INSERT's {@code query} that MySQL exposes to ON DUPLICATE KEY UPDATE. */
@@ -107,12 +115,17 @@ public final class QueryPlanner {
 
     /** Plans a query within another one, with its results rounded to their types. */
     static QueryPlan planNestedQuery(Statement.Select query, PlanningContext planning, @Nullable Scope outerScope) {
-        return planQuery(query, planning, outerScope, false, Conversions::toOutput);
+        return planQuery(query, planning, outerScope, Role.NESTED, Conversions::toOutput);
     }
 
     /** Plans a query whose result MySQL passes on without a temporary table, so that a decimal keeps all its digits. */
     static QueryPlan planUnroundedQuery(Statement.Select query, PlanningContext planning, @Nullable Scope outerScope) {
-        return planQuery(query, planning, outerScope, false, QueryPlanner::retainDigits);
+        return planQuery(query, planning, outerScope, Role.NESTED, QueryPlanner::retainDigits);
+    }
+
+    /** Like {@link #planUnroundedQuery}, for the subquery of IN, ANY or ALL. */
+    static QueryPlan planComparedQuery(Statement.Select query, PlanningContext planning, Scope outerScope) {
+        return planQuery(query, planning, outerScope, Role.COMPARED, QueryPlanner::retainDigits);
     }
 
     private static Expression retainDigits(Expression item) {
@@ -125,7 +138,7 @@ public final class QueryPlanner {
             Statement.Select query,
             PlanningContext planning,
             @Nullable Scope outerScope,
-            boolean isOutermost,
+            Role role,
             UnaryOperator<Expression> outputConversion) {
         int mark = planning.references().getMark();
         return planning.tables()
@@ -134,7 +147,7 @@ public final class QueryPlanner {
                         () -> new QueryPlanner(
                                         query,
                                         new FromClause(query.from(), planning, outerScope),
-                                        isOutermost,
+                                        role,
                                         outputConversion)
                                 .planInput(mark));
     }
@@ -261,7 +274,7 @@ public final class QueryPlanner {
                 locksSortedRows && !aggregation.isGrouped() ? new Ordering(sortExpressions, orderBy) : null,
                 rowLimit,
                 false);
-        return new TableScan(use, read, query.selection().where() != null, isOutermost);
+        return new TableScan(use, read, query.selection().where() != null, role == Role.OUTERMOST);
     }
 
     private PlanNode skipIfHavingIsFalse(PlanNode rows) {
@@ -332,7 +345,7 @@ public final class QueryPlanner {
     }
 
     private PlanNode applyLimit(PlanNode rows) {
-        return limit.applyTo(rows, isOutermost);
+        return limit.applyTo(rows, role == Role.OUTERMOST);
     }
 
     /** Replaces the values that only the conditions read with NULL, so that a sort does not keep them. */
@@ -350,9 +363,10 @@ public final class QueryPlanner {
     /** Returns whether MySQL passes an output through a temporary table, whose columns have a fixed scale. */
     private boolean isMaterialized(Node output, boolean inputOrdered) {
         return output.containsNode(Node.ColumnName.class::isInstance)
-                && (query.distinct()
+                && ((query.distinct() && role != Role.COMPARED)
                         || !windows.isEmpty()
                         || (!query.groupBy().isEmpty()
+                                && (role != Role.COMPARED || aggregation.hasAggregates() || having != null)
                                 && !inputOrdered
                                 && !output.containsNode(Node.Aggregate.class::isInstance)));
     }

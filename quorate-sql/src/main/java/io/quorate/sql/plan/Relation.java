@@ -2,15 +2,10 @@ package io.quorate.sql.plan;
 
 import io.quorate.base.ErrorCode;
 import io.quorate.base.SqlException;
-import io.quorate.language.expression.Conversions;
-import io.quorate.language.expression.Evaluator;
-import io.quorate.language.expression.Expression;
-import io.quorate.language.expression.Types;
 import io.quorate.language.syntax.Node;
 import io.quorate.language.syntax.Statement;
 import io.quorate.language.syntax.TableSource;
 import io.quorate.schema.ColumnType;
-import io.quorate.schema.TypeKind;
 import io.quorate.sql.api.ResultColumn;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,9 +43,10 @@ sealed interface Relation {
             TableSource.Derived derived, PlanningContext planning, @Nullable Scope outerScope) {
         int mark = planning.references().getMark();
         int firstUseIndex = planning.tables().getUseCount();
-        boolean isMerged = isMergedByMysql(derived, planning);
+        boolean isMerged =
+                isMergedByMysql(derived, planning) || planning.subqueries().isComparedByBranch(derived);
         List<QueryPlan> branches = derived.branches().stream()
-                .map(query -> isMerged
+                .map(query -> isMerged || derived.branches().size() > 1
                         ? QueryPlanner.planUnroundedQuery(query, planning, outerScope)
                         : QueryPlanner.planNestedQuery(query, planning, outerScope))
                 .toList();
@@ -75,21 +71,28 @@ sealed interface Relation {
                         ErrorCode.DUPLICATE_COLUMN_NAME, "Duplicate column name '" + column.name() + "'");
             }
         }
-        List<ResultColumn> columns = IntStream.range(0, names.size())
-                .mapToObj(position -> describeColumn(branches, position, planning)
-                        .withName(names.get(position).name()))
+        List<DerivedColumn> columns = IntStream.range(0, names.size())
+                .mapToObj(position -> DerivedColumn.of(branches, position, !isMerged, planning.binding()))
                 .toList();
         // A union can repeat a label. Each column then has an alias of its own, by which * expands to it.
         List<Scope.Entry> entries = IntStream.range(0, columns.size())
                 .mapToObj(position -> new Scope.Entry(
                         null,
                         distinctNames.size() == names.size() ? derived.alias() : "#" + position,
-                        columns.get(position),
-                        false))
+                        columns.get(position)
+                                .description()
+                                .withName(names.get(position).name()),
+                        false,
+                        columns.get(position).coercibility()))
                 .toList();
-        List<ColumnType> types = columns.stream().map(ResultColumn::type).toList();
+        List<ColumnType> types =
+                columns.stream().map(column -> column.description().type()).toList();
         List<PlanNode> sources = branches.stream()
-                .map(branch -> convertColumns(branch, types, isMerged))
+                .<PlanNode>map(branch -> new PlanNode.Project(
+                        branch.rows(),
+                        columns.stream()
+                                .map(column -> column.convertValues(branch, isMerged))
+                                .toList()))
                 .toList();
         int distinctCount = derived.distinctBranchCount();
         List<PlanNode> parts = new ArrayList<>(sources.subList(distinctCount, sources.size()));
@@ -128,42 +131,5 @@ sealed interface Relation {
                                 .containsNode(node -> node instanceof Node.Aggregate
                                         || node instanceof Node.WindowCall
                                         || node.isSubquery()));
-    }
-
-    /** A column of a table keeps its description outside a union. */
-    private static ResultColumn describeColumn(List<QueryPlan> branches, int position, PlanningContext planning) {
-        ResultColumn first = branches.getFirst().columns().get(position);
-        if (branches.size() == 1 && first.origin() != null) {
-            return first;
-        }
-        if (branches.size() == 1
-                && branches.getFirst().outputs().get(position).evaluator() instanceof Evaluator.FloatQueryResult) {
-            throw SqlException.unsupported("the FLOAT of a subquery as a column of a derived table without CAST");
-        }
-        return ResultColumn.of(
-                first.name(),
-                Types.findCommonType(
-                        branches.stream()
-                                .map(branch -> branch.outputs().get(position))
-                                .toList(),
-                        planning.binding().getConnectionCollation(),
-                        "UNION"));
-    }
-
-    private static PlanNode convertColumns(QueryPlan branch, List<ColumnType> types, boolean isMerged) {
-        return new PlanNode.Project(
-                branch.rows(),
-                IntStream.range(0, types.size())
-                        .mapToObj(position -> {
-                            ResultColumn source = branch.columns().get(position);
-                            Expression column = Expression.ofColumn(source.type(), true, position);
-                            boolean keepsValue = source.origin() != null
-                                    ? source.type().equals(types.get(position))
-                                    : isMerged && source.type().kind() == TypeKind.DECIMAL;
-                            return keepsValue
-                                    ? column
-                                    : Conversions.toOutput(Conversions.toCommonType(column, types.get(position)));
-                        })
-                        .toList());
     }
 }

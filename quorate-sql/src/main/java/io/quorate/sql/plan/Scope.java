@@ -2,6 +2,7 @@ package io.quorate.sql.plan;
 
 import io.quorate.base.ErrorCode;
 import io.quorate.base.SqlException;
+import io.quorate.language.expression.Coercibility;
 import io.quorate.language.expression.Evaluator;
 import io.quorate.language.expression.Expression;
 import io.quorate.language.function.ExpressionBinder;
@@ -27,8 +28,18 @@ public final class Scope {
      * A column of a table in the scope.
      *
      * @param needsQualifier whether only a name with the table alias refers to it
+     * @param coercibility in a derived table, that of the expression which computes the column
      */
-    public record Entry(@Nullable String database, String tableAlias, ResultColumn column, boolean needsQualifier) {
+    public record Entry(
+            @Nullable String database,
+            String tableAlias,
+            ResultColumn column,
+            boolean needsQualifier,
+            Coercibility coercibility) {
+        public Entry(@Nullable String database, String tableAlias, ResultColumn column, boolean needsQualifier) {
+            this(database, tableAlias, column, needsQualifier, Coercibility.ofColumn(column.type()));
+        }
+
         boolean matchesName(Node.ColumnName name) {
             return column.name().equalsIgnoreCase(name.name())
                     && !column.name().equals(RowIdColumn.NAME)
@@ -91,7 +102,9 @@ public final class Scope {
         List<Entry> restricted = merged.isEmpty() ? entries : new ArrayList<>(entries);
         merged.stream().forEach(position -> {
             Entry entry = entries.get(position);
-            restricted.set(position, new Entry(entry.database(), entry.tableAlias(), entry.column(), true));
+            restricted.set(
+                    position,
+                    new Entry(entry.database(), entry.tableAlias(), entry.column(), true, entry.coercibility()));
         });
         return new Scope(planning, restricted, parent, usedColumns, positions);
     }
@@ -176,8 +189,8 @@ public final class Scope {
     public Expression bindColumn(int position) {
         usedColumns[position] = true;
         planning.references().addReference(new ColumnReferences.Reference(depth, position));
-        ResultColumn column = entries.get(position).column();
-        return Expression.ofColumn(column.type(), column.nullable(), position);
+        Entry entry = entries.get(position);
+        return Expression.ofColumn(entry.column().type(), entry.column().nullable(), position, entry.coercibility());
     }
 
     static SqlException createUnknownColumnError(Node.ColumnName name, String clause) {
@@ -226,6 +239,8 @@ public final class Scope {
                 second instanceof Node.Call other && call.name().equals(other.name());
             case Node.Cast cast ->
                 second instanceof Node.Cast other && cast.type().equals(other.type());
+            case Node.Collate collate ->
+                second instanceof Node.Collate other && collate.collation() == other.collation();
             default -> first.equals(second);
         };
         List<Node> children = first.getChildren();
@@ -254,7 +269,7 @@ public final class Scope {
         return depth;
     }
 
-    int getSlot() {
+    public int getSlot() {
         return slot;
     }
 

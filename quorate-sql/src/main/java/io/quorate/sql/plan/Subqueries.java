@@ -18,13 +18,16 @@ import io.quorate.language.runtime.MemoryAccount;
 import io.quorate.language.runtime.StatementMemory;
 import io.quorate.language.syntax.Node;
 import io.quorate.language.syntax.Statement;
+import io.quorate.language.syntax.TableSource;
 import io.quorate.schema.ColumnType;
 import io.quorate.schema.TypeKind;
 import io.quorate.schema.value.EnumValue;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +49,12 @@ public final class Subqueries {
     private final IdentityHashMap<Statement.Select, Planned> plannedQueries = new IdentityHashMap<>(1);
     private final IdentityHashMap<Statement.Select, Optional<MembershipLookup>> lookups = new IdentityHashMap<>(1);
     private final List<StatementPlan.Subquery> plans = new ArrayList<>();
+    private final Set<TableSource.Derived> comparedUnions = Collections.newSetFromMap(new IdentityHashMap<>(1));
+
+    /** Returns whether MySQL compares an operand with each branch of {@code union}, without a temporary table. */
+    boolean isComparedByBranch(TableSource.Derived union) {
+        return comparedUnions.contains(union);
+    }
 
     List<StatementPlan.Subquery> listPlans() {
         return List.copyOf(plans);
@@ -98,11 +107,18 @@ public final class Subqueries {
         PlanningContext planning = scope.getPlanning();
         int mark = planning.references().getMark();
         int previousVolatileCount = planning.binding().getVolatileCount();
-        QueryPlan plan =
-                node instanceof Node.ScalarSubquery || (node instanceof Node.InSubquery && query.from() != null)
+        if (query.from() instanceof TableSource.Derived union
+                && union.alias().isEmpty()
+                && (node instanceof Node.InSubquery
+                        || (node instanceof Node.AnySubquery any
+                                && any.operator().equals("<>")))) {
+            comparedUnions.add(union);
+        }
+        QueryPlan plan = node instanceof Node.Exists
+                ? QueryPlanner.planNestedQuery(limitToOneRow(query), planning, scope)
+                : node instanceof Node.ScalarSubquery
                         ? QueryPlanner.planUnroundedQuery(query, planning, scope)
-                        : QueryPlanner.planNestedQuery(
-                                node instanceof Node.Exists ? limitToOneRow(query) : query, planning, scope);
+                        : QueryPlanner.planComparedQuery(query, planning, scope);
         List<ColumnReferences.Reference> references = planning.references().retainOuterReferences(mark, scope);
         boolean isVolatile = planning.binding().getVolatileCount() != previousVolatileCount;
         boolean constant = references.isEmpty() && !isVolatile;
@@ -116,7 +132,9 @@ public final class Subqueries {
                         plan.columns().getFirst().type(),
                         true,
                         constant,
-                        Coercibility.IMPLICIT,
+                        Coercibility.ofPassedValue(
+                                plan.outputs().subList(0, 1),
+                                plan.columns().getFirst().type()),
                         new ValueCollector(rows, scope.getSlot(), maxRowCount, constant))
                 .cacheIfConstant();
         planned = new Planned(plan, references, isVolatile, values);
@@ -145,7 +163,7 @@ public final class Subqueries {
         if (plan.columns().size() != 1) {
             throw new SqlException(ErrorCode.OPERAND_COLUMN_COUNT, "Operand should contain 1 column(s)");
         }
-        Expression column = Expression.ofColumn(plan.columns().getFirst().type(), true, 0);
+        Expression column = values.toResultColumn(0);
         boolean isHexadecimal = isHexadecimalLiteral(query, plan);
         if (isHexadecimal) {
             column = column.withCoercibility(Coercibility.HEXADECIMAL);
@@ -160,7 +178,8 @@ public final class Subqueries {
             return AnyComparison.bindComparison(binder.bindNode(any.operand()), any.operator(), column, values);
         }
         if (!(node instanceof Node.InSubquery in)) {
-            Expression scalar = reduceValues(values, column.type(), (list, _) -> getOnlyValue(list));
+            Expression scalar = reduceValues(values, column.type(), (list, _) -> getOnlyValue(list))
+                    .withCoercibility(column.coercibility());
             if (hasOtherNumericValue) {
                 return scalar.mapEvaluator(Evaluator.Converted::new);
             }
@@ -170,9 +189,6 @@ public final class Subqueries {
                         List.of(column), scope.getPlanning().binding().getConnectionCollation(), "SELECT");
                 return scalar.mapValue(text, (value, _) -> ((EnumValue) value).label())
                         .withCoercibility(Coercibility.IMPLICIT);
-            }
-            if (isHexadecimal) {
-                return scalar.withCoercibility(Coercibility.HEXADECIMAL);
             }
             if (column.getKind() == TypeKind.FLOAT && (query.from() != null || !item.constant())) {
                 // Only a constant or a column becomes a string with the six digits of a FLOAT.
@@ -259,7 +275,7 @@ public final class Subqueries {
                 type,
                 true,
                 values.constant(),
-                Coercibility.IMPLICIT,
+                Coercibility.ofColumn(type),
                 (row, context) -> reducer.apply((List<?>) requireNonNull(values.evaluate(row, context)), context));
     }
 

@@ -2,6 +2,7 @@ package io.quorate.sql.plan;
 
 import io.quorate.base.ErrorCode;
 import io.quorate.base.SqlException;
+import io.quorate.language.expression.Coercibility;
 import io.quorate.language.expression.Conversions;
 import io.quorate.language.expression.Expression;
 import io.quorate.language.expression.Types;
@@ -18,7 +19,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A bound window function: its result type, and the computation of its values. */
-record WindowFunction(ColumnType type, boolean nullable, Body body) {
+record WindowFunction(ColumnType type, Coercibility coercibility, boolean nullable, Body body) {
     /** Returns the value for each row of a partition, and accounts for the memory of those values. */
     @FunctionalInterface
     interface Body {
@@ -70,7 +71,12 @@ record WindowFunction(ColumnType type, boolean nullable, Body body) {
     }
 
     private static WindowFunction of(ColumnType type, boolean nullable, RowFunction function) {
-        return new WindowFunction(type, nullable, (partition, context) -> {
+        return of(type, Coercibility.ofColumn(type), nullable, function);
+    }
+
+    private static WindowFunction of(
+            ColumnType type, Coercibility coercibility, boolean nullable, RowFunction function) {
+        return new WindowFunction(type, coercibility, nullable, (partition, context) -> {
             @Nullable Object[] values = new @Nullable Object[partition.rows().size()];
             for (int index = 0; index < values.length; index++) {
                 context.recordEvaluations(1);
@@ -92,9 +98,11 @@ record WindowFunction(ColumnType type, boolean nullable, Body body) {
     private static List<Expression> bindValues(List<Node> nodes, String name, ExpressionBinder binder) {
         List<Expression> operands = binder.bindAll(nodes);
         ColumnType type = Types.findCommonType(operands, binder.getBinding().getConnectionCollation(), name);
+        Coercibility coercibility = Coercibility.ofPassedValue(operands, type);
         return operands.stream()
                 .map(operand -> Conversions.toDeclaredScale(
-                        Conversions.toCommonType(operand, type).mapValue(type, (value, _) -> value)))
+                                Conversions.toCommonType(operand, type).mapValue(type, (value, _) -> value))
+                        .withCoercibility(coercibility))
                 .toList();
     }
 
@@ -102,7 +110,7 @@ record WindowFunction(ColumnType type, boolean nullable, Body body) {
         List<Expression> values =
                 bindValues(List.of(call.arguments().getFirst(), call.arguments().getLast()), call.name(), binder);
         int direction = call.name().equals("LAG") ? -1 : 1;
-        return of(values.getFirst().type(), true, (partition, index, context) -> {
+        return of(values.getFirst().type(), values.getFirst().coercibility(), true, (partition, index, context) -> {
             Node count = call.arguments().get(1);
             if (count instanceof Node.Parameter(int parameterIndex) && context.getParameter(parameterIndex) == null) {
                 throw new SqlException(
@@ -118,7 +126,7 @@ record WindowFunction(ColumnType type, boolean nullable, Body body) {
     private static WindowFunction bindFrameValue(Node.WindowCall call, ExpressionBinder binder) {
         Expression value =
                 bindValues(call.arguments().subList(0, 1), call.name(), binder).getFirst();
-        return of(value.type(), true, (partition, index, context) -> {
+        return of(value.type(), value.coercibility(), true, (partition, index, context) -> {
             int start = partition.getFrameStart(call.window(), index);
             int end = partition.getFrameEnd(call.window(), index);
             long selected = switch (call.name()) {
@@ -148,43 +156,47 @@ record WindowFunction(ColumnType type, boolean nullable, Body body) {
         boolean isReversed = window.startOffset() > -Window.UNBOUNDED
                 && window.endOffset() >= Window.UNBOUNDED
                 && (kind.isInteger() || kind == TypeKind.DECIMAL || kind.isTemporal());
-        return new WindowFunction(function.type(), !call.name().equals("COUNT"), (partition, context) -> {
-            MemoryAccount memory = context.getMemory();
-            @Nullable Object[] values = new @Nullable Object[partition.rows().size()];
-            List<@Nullable Object[]> rows = isReversed ? partition.rows().reversed() : partition.rows();
-            AggregateFunction.Accumulator accumulator = function.factory().apply(context);
-            long retainedBytes = memory.getUsedBytes();
-            int start = 0;
-            int end = 0;
-            for (int index = 0; index < values.length; index++) {
-                int reversedIndex = values.length - 1 - index;
-                int frameStart = isReversed ? 0 : partition.getFrameStart(window, index);
-                int frameEnd = isReversed
-                        ? values.length - partition.getFrameStart(window, reversedIndex)
-                        : partition.getFrameEnd(window, index);
-                if (index > 0 && frameStart == start && frameEnd == end) {
-                    values[index] = values[index - 1];
-                    continue;
-                }
-                if (frameStart != start) {
+        return new WindowFunction(
+                function.type(), function.coercibility(), !call.name().equals("COUNT"), (partition, context) -> {
+                    MemoryAccount memory = context.getMemory();
+                    @Nullable
+                    Object[] values = new @Nullable Object[partition.rows().size()];
+                    List<@Nullable Object[]> rows =
+                            isReversed ? partition.rows().reversed() : partition.rows();
+                    AggregateFunction.Accumulator accumulator =
+                            function.factory().apply(context);
+                    long retainedBytes = memory.getUsedBytes();
+                    int start = 0;
+                    int end = 0;
+                    for (int index = 0; index < values.length; index++) {
+                        int reversedIndex = values.length - 1 - index;
+                        int frameStart = isReversed ? 0 : partition.getFrameStart(window, index);
+                        int frameEnd = isReversed
+                                ? values.length - partition.getFrameStart(window, reversedIndex)
+                                : partition.getFrameEnd(window, index);
+                        if (index > 0 && frameStart == start && frameEnd == end) {
+                            values[index] = values[index - 1];
+                            continue;
+                        }
+                        if (frameStart != start) {
+                            memory.addBytes(retainedBytes - memory.getUsedBytes());
+                            accumulator = function.factory().apply(context);
+                            start = frameStart;
+                            end = frameStart;
+                        }
+                        for (; end < frameEnd; end++) {
+                            context.recordEvaluations(1);
+                            accumulator.addRow(rows.get(end));
+                        }
+                        values[index] = rounding.evaluate(new @Nullable Object[] {accumulator.getResult()}, context);
+                        retainedBytes += MemoryAccount.estimateValueBytes(values[index]);
+                        memory.addBytes(MemoryAccount.estimateValueBytes(values[index]));
+                    }
                     memory.addBytes(retainedBytes - memory.getUsedBytes());
-                    accumulator = function.factory().apply(context);
-                    start = frameStart;
-                    end = frameStart;
-                }
-                for (; end < frameEnd; end++) {
-                    context.recordEvaluations(1);
-                    accumulator.addRow(rows.get(end));
-                }
-                values[index] = rounding.evaluate(new @Nullable Object[] {accumulator.getResult()}, context);
-                retainedBytes += MemoryAccount.estimateValueBytes(values[index]);
-                memory.addBytes(MemoryAccount.estimateValueBytes(values[index]));
-            }
-            memory.addBytes(retainedBytes - memory.getUsedBytes());
-            if (isReversed) {
-                Collections.reverse(Arrays.asList(values));
-            }
-            return values;
-        });
+                    if (isReversed) {
+                        Collections.reverse(Arrays.asList(values));
+                    }
+                    return values;
+                });
     }
 }

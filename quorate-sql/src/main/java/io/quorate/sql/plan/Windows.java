@@ -67,7 +67,7 @@ final class Windows {
         int index = nodes.indexOf(node);
         WindowFunction function = calls.get(index).function();
         // The number of aggregates before these values is not known yet.
-        return Expression.ofColumn(function.type(), function.nullable(), 0)
+        return Expression.ofColumn(function.type(), function.nullable(), 0, function.coercibility())
                 .withEvaluator((row, _) -> row[row.length - 1 - index]);
     }
 
