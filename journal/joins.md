@@ -26,7 +26,7 @@ strings within an enclosing projection's scope. At `READ COMMITTED`, the end of 
 ## Wrong guesses
 
 - An `UPDATE` whose values read the target through a derived table first computed all rows, then wrote them. MySQL evaluates that table at its first use
-  and sees the rows changed until then (`joins.sql`), so the second pass was deleted.
+  and sees the rows changed until then (`joins.sql`), so the second pass was deleted. It later [returned](bugs/bug-update-reads-own-changes-through-with.md), from that first use on.
 - `n = 0 AND id IN (large subquery)` used the subquery for the primary-key suffix of the index on `n`, and so read all of it.
 - Subquery results were rounded to their declared scale. MySQL keeps all digits, except in a derived table that it does not merge.
 - `GROUP BY id` and `HAVING id` were ambiguous if two tables have `id`. MySQL then takes the select list's or the grouping column.

@@ -1,5 +1,6 @@
 package io.quorate.sql.write;
 
+import io.quorate.language.runtime.MemoryAccount;
 import io.quorate.language.syntax.Statement;
 import io.quorate.sql.api.UpdateResult;
 import io.quorate.sql.plan.ExecutionContext;
@@ -10,7 +11,10 @@ import io.quorate.sql.plan.TableUse;
 import io.quorate.transaction.LockedRow;
 import io.quorate.transaction.TableLayout;
 import io.quorate.transaction.TableWrites;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 
 /** The plan of an UPDATE. All rows are selected before the first is changed, so none is changed twice. */
 public final class UpdatePlan implements WritePlan {
@@ -20,16 +24,28 @@ public final class UpdatePlan implements WritePlan {
     private final boolean ignore;
     private final ForeignKeyPlan foreignKeys;
 
+    // Either can read the target only through a derived table or a WITH query.
+    private final boolean assignmentsReadTarget;
+    private final boolean selectionReadsTarget;
+
+    /** The slot in which a subquery stores the row that it runs for. */
+    private final int rowSlot;
+
     public UpdatePlan(Statement.Update statement, PlanningContext planning) {
         target = planning.useTable(statement.table());
         TableLayout table = target.table();
         Scope scope = Scope.ofTable(planning, table, statement.table().alias());
         selector = new RowSelector(target, statement.selection(), scope, true);
+        int selectionUseCount = planning.tables().getUseCount();
         assignments = ColumnAssignment.bindAll(
                 statement.assignments(), scope, ColumnAssignment.createBinder(scope, scope, table));
         ColumnAssignment.checkTargets(table, assignments);
         ignore = statement.ignore();
         planning.tables().checkReadsOfTarget(target, 0);
+        assignmentsReadTarget = planning.tables().checkReadsOfTarget(target, selectionUseCount);
+        selectionReadsTarget = planning.tables().listUses().subList(0, selectionUseCount).stream()
+                .anyMatch(use -> use.index() != target.index() && use.getTableId() == target.getTableId());
+        rowSlot = scope.getSlot();
         foreignKeys = new ForeignKeyPlan(target, new ForeignKeyPlan.Writes(false, false, assignments), planning);
     }
 
@@ -43,6 +59,9 @@ public final class UpdatePlan implements WritePlan {
         TableWrites writes = context.getWrites(target);
         RowEditor editor = new RowEditor(writes, foreignKeys, context, ignore);
         List<LockedRow> rows = selector.lockRows(writes, context);
+        if (assignmentsReadTarget) {
+            return createResult(rows.size(), updateWithDeferredWrites(rows, writes, editor, context), context);
+        }
         int changedCount = 0;
         for (LockedRow row : rows) {
             changedCount +=
@@ -50,6 +69,48 @@ public final class UpdatePlan implements WritePlan {
             editor.finishRow();
         }
         return createResult(rows.size(), changedCount, context);
+    }
+
+    /**
+     * MySQL materializes a derived table of the target once, for all references, when a subquery first runs. From then on,
+     * no row is written until all have their values. Returns the number of changed rows.
+     */
+    private int updateWithDeferredWrites(
+            List<LockedRow> rows, TableWrites writes, RowEditor writer, ExecutionContext context) {
+        // Each editor counts the rows for its error messages.
+        RowEditor assigner = new RowEditor(writes, foreignKeys, context, ignore);
+        Queue<@Nullable Object[]> assignedRows = new ArrayDeque<>();
+        boolean defersWrites = selectionReadsTarget;
+        int changedCount = 0;
+        int writtenCount = 0;
+        context.setOuterRow(rowSlot, new Object[0]);
+        for (LockedRow row : rows) {
+            @Nullable Object[] values = row.getValues().clone();
+            assigner.assignColumns(values, assignments);
+            assigner.finishRow();
+            assignedRows.add(values);
+            defersWrites |= context.getOuterRow(rowSlot) == values;
+            if (defersWrites) {
+                context.getMemory().addBytes(estimateAssignedBytes(values));
+            }
+            boolean isLast = writtenCount + assignedRows.size() == rows.size();
+            while ((!defersWrites || isLast) && !assignedRows.isEmpty()) {
+                RowEditor.Outcome outcome =
+                        writer.writeAssignedRow(rows.get(writtenCount++), assignedRows.remove(), assignments);
+                changedCount += outcome == RowEditor.Outcome.CHANGED ? 1 : 0;
+                writer.finishRow();
+            }
+        }
+        return changedCount;
+    }
+
+    /** The other values are shared with the locked row. */
+    private long estimateAssignedBytes(@Nullable Object[] values) {
+        long bytes = (long) Long.BYTES * values.length;
+        for (ColumnAssignment assignment : assignments) {
+            bytes += MemoryAccount.estimateValueBytes(values[assignment.position()]);
+        }
+        return bytes;
     }
 
     static UpdateResult createResult(int matchedCount, int changedCount, ExecutionContext context) {
