@@ -120,7 +120,12 @@ public final class LockingCursor implements AutoCloseable {
                 .forEachWriter(
                         table.getDefinition().id(),
                         rows -> rows.visitWrittenKeys(
-                                table, request.indexNumber(), remaining, locker.control, this::addWrittenKey));
+                                table,
+                                request.indexNumber(),
+                                remaining,
+                                transaction.getMemoryPool(),
+                                locker.control,
+                                this::addWrittenKey));
         view = locker.openLatestView();
         storedEntries = view.openCursor(range.keyspaceId, remaining.start(), remaining.end(), remaining.descending());
         hasPassedStoredKey = true;

@@ -22,6 +22,10 @@ import org.jspecify.annotations.Nullable;
 public final class TableLayout {
     public static final int PRIMARY = 0;
 
+    private static final int OVERHEAD_BYTES = 400;
+    private static final int BYTES_PER_COLUMN = 8;
+    private static final int BYTES_PER_KEY_PART = 64;
+
     private final TableDefinition definition;
     private final long version;
     private final long schemaVersion;
@@ -52,6 +56,15 @@ public final class TableLayout {
         autoIncrementPosition = definition.findAutoIncrementPosition();
         rowIdPosition = RowIdColumn.isIn(definition) ? columnPositions[PRIMARY][0] : -1;
         expressions = TableExpressions.findFor(storedDefinition);
+    }
+
+    /** Returns approximately the memory of this object without the definition and the expressions, which are shared. */
+    public long estimateBytes() {
+        long bytes = OVERHEAD_BYTES + (long) BYTES_PER_COLUMN * getColumnCount();
+        for (int[] positions : columnPositions) {
+            bytes += (long) BYTES_PER_KEY_PART * (1 + positions.length + columnPositions[PRIMARY].length);
+        }
+        return bytes;
     }
 
     public TableDefinition getDefinition() {

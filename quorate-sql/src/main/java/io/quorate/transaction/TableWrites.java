@@ -212,7 +212,8 @@ public final class TableWrites {
     /** Returns the index keys and images of this transaction's rows from {@code start} to {@code end}, exclusive. */
     public Iterator<Map.Entry<byte[], byte[]>> scanUncommittedRows(
             int indexNumber, byte[] start, byte[] end, boolean descending) {
-        return uncommittedRows.scanIndex(table, indexNumber, new ScanRange(start, end, descending));
+        return uncommittedRows.scanIndex(
+                table, indexNumber, new ScanRange(start, end, descending), transaction.getMemoryPool());
     }
 
     /** Records that a locking read has searched for a value that {@code column} cannot store, and so has locked no key. */
@@ -240,6 +241,7 @@ public final class TableWrites {
     }
 
     void endStatement() {
+        uncommittedRows.endScans();
         locker = null;
     }
 

@@ -1,5 +1,7 @@
 package io.quorate.transaction;
 
+import static java.util.Objects.requireNonNull;
+
 import io.quorate.base.ErrorCode;
 import io.quorate.base.Futures;
 import io.quorate.base.SqlException;
@@ -10,6 +12,7 @@ import io.quorate.language.runtime.ExecutionControl;
 import io.quorate.language.runtime.MemoryAccount;
 import io.quorate.language.runtime.SqlLimits;
 import io.quorate.language.runtime.Suspension;
+import io.quorate.language.runtime.TransactionMemory;
 import io.quorate.schema.TableDefinition;
 import io.quorate.store.ReadView;
 import io.quorate.store.ReplyBarrier;
@@ -364,6 +367,7 @@ public final class Transaction {
         Set<KeyLock> insertedKeys = new HashSet<>();
         while (undoLog.size() > position) {
             UndoRecord record = undoLog.removeLast();
+            memory.addBytes(-estimateWriteBytes(requireNonNull(record.lock().uncommittedValue)));
             record.undoWrite();
             if (record.isInsertion()) {
                 insertedKeys.add(record.lock());
@@ -525,6 +529,9 @@ public final class Transaction {
 
     private void releaseMemory() {
         memory.releaseAll();
+        for (TableWrites writes : tables) {
+            writes.writer.rows.releaseIndexes();
+        }
         releaseLargeCommitPermit();
     }
 
@@ -566,13 +573,23 @@ public final class Transaction {
         return manager.getGate();
     }
 
+    TransactionMemory getMemoryPool() {
+        return manager.memory;
+    }
+
     void addMemory(int bytes) {
         memory.addBytes(bytes);
     }
 
+    private static int estimateWriteBytes(byte[] value) {
+        return WRITE_BYTES + value.length;
+    }
+
     /** {@code rows} is null for a secondary index. {@code lockPosition} precedes the locks that were acquired for this write. */
     void writeValue(@Nullable UncommittedRows rows, KeyLock lock, byte[] value, int lockPosition) {
-        addMemory(WRITE_BYTES + value.length);
+        if (!memory.tryAddBytes(estimateWriteBytes(value))) {
+            throw memory.createRefusal(estimateWriteBytes(value));
+        }
         boolean insertion =
                 lock.getValue().length == 0 && lock.uncommittedValue == null && locks.isLockedAfter(lockPosition, lock);
         undoLog.add(

@@ -3,12 +3,15 @@ package io.quorate.transaction;
 import io.quorate.base.ErrorCode;
 import io.quorate.base.SqlException;
 import io.quorate.language.runtime.ExecutionControl;
+import io.quorate.language.runtime.MemoryAccount;
 import io.quorate.language.runtime.SqlLimits;
+import io.quorate.language.runtime.TransactionMemory;
 import io.quorate.store.payload.WriteEntryBuilder;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
+import java.util.Collections;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -22,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The rows that one transaction has written in one table. A write only appends a version; an index is sorted when a
- * scan first needs it.
+ * scan first needs it. Sorted indexes take shared memory, and when that is short, those that no scan uses are discarded.
  *
  * <p>Other transactions call only {@link #visitWrittenKeys}. They change an index only while it lacks versions, so the
  * owner can iterate over a complete one without the monitor until its next write.
@@ -31,13 +34,16 @@ final class UncommittedRows {
     /** Bounds the time for which a scan of another transaction delays the owner. */
     private static final int MAX_SORTED_VERSIONS_PER_STEP = 64;
 
+    /** The tree node, the {@link KeyChange} and the array header of one key. */
+    private static final int BYTES_PER_KEY = 88;
+
     /** The value of a row after one write. */
     final class Version implements UndoRecord {
         private final KeyLock lock;
-        private final byte[] image;
         private final byte[] submittedImage;
         private final @Nullable Version previous;
         private final boolean isInsertion;
+        private byte[] image;
         private boolean superseded;
         private boolean undone;
 
@@ -82,6 +88,10 @@ final class UncommittedRows {
     private static final class SortedIndex {
         private final NavigableMap<byte[], KeyChange> entries = new TreeMap<>(Arrays::compareUnsigned);
         private int versionCount;
+        private long bytes;
+
+        /** Whether the owner's running statement can have an iterator of {@link #entries}. */
+        private boolean isScanned;
 
         NavigableMap<byte[], KeyChange> selectRange(ScanRange range) {
             NavigableMap<byte[], KeyChange> selected = entries.subMap(range.start(), true, range.end(), false);
@@ -96,7 +106,15 @@ final class UncommittedRows {
     }
 
     private final List<Version> versions = new ArrayList<>();
-    private final Map<Long, SortedIndex> indexesByKeyspace = new HashMap<>();
+
+    /** The least recently used index comes first. */
+    private final Map<Long, SortedIndex> indexesByKeyspace = new LinkedHashMap<>(2, 0.75f, true);
+
+    private @Nullable MemoryAccount indexMemory;
+    private boolean isReleased;
+
+    /** Whether any index {@link SortedIndex#isScanned}. Only the owner uses it. */
+    private boolean hasScans;
 
     synchronized Version addVersion(KeyLock lock, byte[] image, boolean isInsertion) {
         Version version = new Version(lock, image, isInsertion);
@@ -111,6 +129,8 @@ final class UncommittedRows {
     private synchronized void undoLastVersion() {
         Version version = versions.removeLast();
         version.undone = true;
+        // A sorted index can keep the version, whose memory the transaction no longer counts.
+        version.image = KeyLock.ABSENT;
         version.lock.uncommittedVersion = version.previous;
         if (version.previous != null) {
             version.previous.superseded = false;
@@ -119,8 +139,14 @@ final class UncommittedRows {
     }
 
     /** Returns the index keys and images of the last versions in {@code range}. */
-    synchronized Iterator<Map.Entry<byte[], byte[]>> scanIndex(TableLayout table, int indexNumber, ScanRange range) {
-        SortedIndex index = sortVersions(table, indexNumber, versions.size());
+    synchronized Iterator<Map.Entry<byte[], byte[]>> scanIndex(
+            TableLayout table, int indexNumber, ScanRange range, TransactionMemory pool) {
+        if (versions.isEmpty()) {
+            return Collections.emptyIterator();
+        }
+        SortedIndex index = sortVersions(table, indexNumber, versions.size(), pool);
+        index.isScanned = true;
+        hasScans = true;
         Iterator<Map.Entry<byte[], KeyChange>> entries =
                 index.selectRange(range).entrySet().iterator();
         return StreamSupport.stream(Spliterators.spliteratorUnknownSize(entries, Spliterator.ORDERED), false)
@@ -133,23 +159,47 @@ final class UncommittedRows {
                 .iterator();
     }
 
+    /** Records that the owner's statement has ended, with all results of {@link #scanIndex}. */
+    void endScans() {
+        if (hasScans) {
+            hasScans = false;
+            synchronized (this) {
+                indexesByKeyspace.values().forEach(index -> index.isScanned = false);
+            }
+        }
+    }
+
+    /** Frees the sorted indexes once the transaction's writes are applied or rolled back. */
+    synchronized void releaseIndexes() {
+        isReleased = true;
+        indexesByKeyspace.clear();
+        if (indexMemory != null) {
+            indexMemory.releaseAll();
+        }
+    }
+
     /**
      * Passes the keys in {@code range} that the written rows have or had to {@code visitor}, in order, until it returns
      * false. Earlier versions count, because a rollback can restore them.
      */
     void visitWrittenKeys(
-            TableLayout table, int indexNumber, ScanRange range, ExecutionControl control, Predicate<byte[]> visitor) {
-        while (!tryVisitWrittenKeys(table, indexNumber, range, visitor)) {
+            TableLayout table,
+            int indexNumber,
+            ScanRange range,
+            TransactionMemory pool,
+            ExecutionControl control,
+            Predicate<byte[]> visitor) {
+        while (!tryVisitWrittenKeys(table, indexNumber, range, pool, visitor)) {
             control.recordWork(MAX_SORTED_VERSIONS_PER_STEP);
         }
     }
 
     private synchronized boolean tryVisitWrittenKeys(
-            TableLayout table, int indexNumber, ScanRange range, Predicate<byte[]> visitor) {
-        if (versions.isEmpty()) {
+            TableLayout table, int indexNumber, ScanRange range, TransactionMemory pool, Predicate<byte[]> visitor) {
+        if (versions.isEmpty() || isReleased) {
             return true;
         }
-        SortedIndex index = sortVersions(table, indexNumber, MAX_SORTED_VERSIONS_PER_STEP);
+        SortedIndex index = sortVersions(table, indexNumber, MAX_SORTED_VERSIONS_PER_STEP, pool);
         if (index.versionCount < versions.size()) {
             return false;
         }
@@ -161,17 +211,52 @@ final class UncommittedRows {
         return true;
     }
 
-    private SortedIndex sortVersions(TableLayout table, int indexNumber, int maxVersionCount) {
+    private SortedIndex sortVersions(TableLayout table, int indexNumber, int maxVersionCount, TransactionMemory pool) {
         SortedIndex index =
                 indexesByKeyspace.computeIfAbsent(table.getIndex(indexNumber).keyspaceId(), _ -> new SortedIndex());
         for (int count = 0; count < maxVersionCount && index.versionCount < versions.size(); count++) {
-            Version version = versions.get(index.versionCount++);
-            if (version.previous == null) {
-                index.addChange(getKey(table, indexNumber, version.lock, version.submittedImage), version, false);
-            }
-            index.addChange(getKey(table, indexNumber, version.lock, version.image), version, true);
+            Version version = versions.get(index.versionCount);
+            byte[] removedKey =
+                    version.previous == null ? getKey(table, indexNumber, version.lock, version.submittedImage) : null;
+            byte[] addedKey = getKey(table, indexNumber, version.lock, version.image);
+            // Only an added key is visible, so a key that the write keeps needs no record of its removal.
+            removedKey = Arrays.equals(removedKey, addedKey) ? null : removedKey;
+            reserveMemory(index, estimateKeyBytes(removedKey) + estimateKeyBytes(addedKey), pool);
+            index.addChange(removedKey, version, false);
+            index.addChange(addedKey, version, true);
+            index.versionCount++;
         }
         return index;
+    }
+
+    private static int estimateKeyBytes(byte @Nullable [] key) {
+        return key == null ? 0 : BYTES_PER_KEY + key.length;
+    }
+
+    /** Throws error 1197 if {@code bytes} do not fit even without the other indexes. */
+    private void reserveMemory(SortedIndex index, long bytes, TransactionMemory pool) {
+        if (indexMemory == null) {
+            indexMemory = pool.openCacheAccount(
+                    SqlLimits.MAX_TRANSACTION_MEMORY_BYTES,
+                    "An open transaction has changed too many rows of the table to sort their index keys; change fewer rows in each transaction");
+        }
+        while (!indexMemory.tryAddBytes(bytes)) {
+            SqlException refusal = indexMemory.createRefusal(bytes);
+            // The growing index is the most recently used one, so it is discarded last.
+            SortedIndex discarded = indexesByKeyspace.values().stream()
+                    .filter(candidate -> !candidate.isScanned)
+                    .findFirst()
+                    .orElseThrow(() -> refusal);
+            indexesByKeyspace.values().remove(discarded);
+            indexMemory.addBytes(-discarded.bytes);
+            if (indexesByKeyspace.isEmpty()) {
+                indexMemory.releaseAll();
+            }
+            if (discarded.equals(index)) {
+                throw refusal;
+            }
+        }
+        index.bytes += bytes;
     }
 
     private static byte @Nullable [] getKey(TableLayout table, int indexNumber, KeyLock lock, byte[] image) {

@@ -2,9 +2,7 @@ package io.quorate.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.lang.management.ManagementFactory;
 import javax.management.JMException;
-import javax.management.ObjectName;
 import org.junit.jupiter.api.Test;
 
 /** A garbage collection pauses a node in proportion to the objects that its open transactions keep. */
@@ -19,23 +17,12 @@ class LargeTransactionHeapTest extends EngineTestBase {
             first.executeAll("INSERT INTO large SELECT id + " + rowCount + ", 0 FROM large");
         }
         first.executeAll("BEGIN", UPDATE, "ROLLBACK", "BEGIN", "SELECT 1");
-        long initialCount = countLiveObjects();
+        long initialCount = LiveObjects.countAll();
 
         first.executeAll(UPDATE);
 
-        assertThat((double) (countLiveObjects() - initialCount) / ROW_COUNT).isLessThan(8);
+        assertThat((double) (LiveObjects.countAll() - initialCount) / ROW_COUNT).isLessThan(8);
         first.executeAll("COMMIT");
         assertThat(first.execute("SELECT SUM(n) FROM large")).isEqualTo(Integer.toString(ROW_COUNT));
-    }
-
-    private static long countLiveObjects() throws JMException {
-        String histogram = (String) ManagementFactory.getPlatformMBeanServer()
-                .invoke(
-                        new ObjectName("com.sun.management:type=DiagnosticCommand"),
-                        "gcClassHistogram",
-                        new Object[] {new String[0]},
-                        new String[] {String[].class.getName()});
-        return Long.parseLong(
-                histogram.substring(histogram.lastIndexOf("Total")).split(" +", -1)[1]);
     }
 }

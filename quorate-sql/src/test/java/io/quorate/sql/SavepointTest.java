@@ -20,6 +20,38 @@ class SavepointTest extends EngineTestBase {
     }
 
     @Test
+    void continuesAfterRollbackOfBlockThatExceedsMemory() {
+        first.executeAll(
+                "CREATE TABLE large (id INT AUTO_INCREMENT PRIMARY KEY, body LONGBLOB)",
+                "BEGIN",
+                "INSERT INTO large (body) VALUES ('a')",
+                "SAVEPOINT a");
+        String reply;
+        do {
+            reply = first.execute("INSERT INTO large (body) VALUES (REPEAT('b', 4000000))");
+        } while (reply.equals("ok 1"));
+        assertThat(reply).isIn("error 1197", "error 1041");
+
+        first.executeAll("ROLLBACK TO a", "INSERT INTO large (body) VALUES (REPEAT('c', 10000))", "COMMIT");
+
+        assertThat(first.execute("SELECT LENGTH(body) FROM large ORDER BY id")).isEqualTo("1; 10000");
+    }
+
+    @Test
+    void countsNoUndoneWritesAgainstMemoryLimit() {
+        first.executeAll(
+                "CREATE TABLE large (id INT PRIMARY KEY, body LONGBLOB)",
+                "BEGIN",
+                "INSERT INTO large VALUES (1, 'a')",
+                "SAVEPOINT a");
+        for (int round = 0; round < 80; round++) {
+            first.executeAll("UPDATE large SET body = REPEAT('b', 4000000)", "ROLLBACK TO a");
+        }
+
+        assertThat(first.execute("SELECT LENGTH(body) FROM large")).isEqualTo("1");
+    }
+
+    @Test
     void usesIsolationLevelThatFollowsSavepoint() {
         first.executeAll(
                 "SET autocommit = 0",

@@ -1,5 +1,7 @@
 package io.quorate.language.expression;
 
+import static java.util.Objects.requireNonNull;
+
 import io.quorate.base.SqlException;
 import io.quorate.language.runtime.MemoryAccount;
 import io.quorate.language.syntax.Node;
@@ -33,7 +35,7 @@ public final class Binding {
         boolean isSatisfied(EvaluationContext context);
     }
 
-    private final EvaluationContext context;
+    private final Collation connectionCollation;
     private final boolean usesVersion2Types;
     private final boolean isAccepted;
     private final ParameterBindings parameters;
@@ -42,6 +44,9 @@ public final class Binding {
 
     private final Set<Node> foldedTests = Collections.newSetFromMap(new IdentityHashMap<>(1));
     private final IdentityHashMap<Node, Expression> sharedConditions = new IdentityHashMap<>(1);
+
+    /** Null after {@link #finishBinding}. */
+    private @Nullable EvaluationContext context;
 
     private int volatileCount;
     private boolean erasesJsonType;
@@ -56,7 +61,17 @@ public final class Binding {
         this.context = context;
         this.isAccepted = isAccepted;
         this.usesVersion2Types = usesVersion2Types;
-        this.parameters = new ParameterBindings(this, context);
+        this.parameters = new ParameterBindings(this);
+        connectionCollation = context.getConnectionCollation();
+    }
+
+    /** Releases the execution. An evaluator can reference this object, and would keep its literals, session and transaction. */
+    public void finishBinding() {
+        context = null;
+    }
+
+    EvaluationContext getContext() {
+        return requireNonNull(context, "the binding is finished");
     }
 
     /** Returns whether functions have the result types of group version 2, in which that of YEAR is signed. */
@@ -70,7 +85,7 @@ public final class Binding {
     }
 
     public Collation getConnectionCollation() {
-        return context.getConnectionCollation();
+        return connectionCollation;
     }
 
     public ParameterBindings getParameters() {
@@ -87,8 +102,8 @@ public final class Binding {
 
     /** Returns the value that a constant has in the execution for which the plan is bound. */
     public @Nullable Object evaluateConstant(Expression constant) {
-        Object value = constant.evaluate(context);
-        context.getStatementMemory().addAttemptBytes(MemoryAccount.getStringLength(value));
+        Object value = constant.evaluate(getContext());
+        getContext().getStatementMemory().addAttemptBytes(MemoryAccount.getStringLength(value));
         return value;
     }
 
@@ -103,13 +118,13 @@ public final class Binding {
 
     /** Accounts for the memory and work of {@code count} nodes that are about to be added to the plan. */
     public void recordNodes(int count) {
-        context.recordWork(count);
-        context.getStatementMemory().addAttemptBytes((long) BYTES_PER_NODE * count);
+        getContext().recordWork(count);
+        getContext().getStatementMemory().addAttemptBytes((long) BYTES_PER_NODE * count);
     }
 
     /** Accounts for {@code count} comparisons of names or nodes, and throws if the statement must stop. */
     public void recordComparisons(int count) {
-        context.recordEvaluations(count);
+        getContext().recordEvaluations(count);
     }
 
     /** Marks {@code expression} as having a side effect, or a value that differs between evaluations on the same row. */
@@ -172,7 +187,7 @@ public final class Binding {
     }
 
     private Collation bindParameterCollation() {
-        Collation collation = context.getSessionAccess().getParameterCollation();
+        Collation collation = getContext().getSessionAccess().getParameterCollation();
         if (!guardsParameterCollation) {
             guardsParameterCollation = true;
             guards.add(execution -> execution.getSessionAccess().getParameterCollation() == collation);
@@ -184,7 +199,7 @@ public final class Binding {
             Coercibility stringCoercibility,
             Collation collation,
             Function<EvaluationContext, @Nullable Object> source) {
-        Object value = source.apply(context);
+        Object value = source.apply(getContext());
         ColumnType type = Types.inferParameterType(value, collation);
         Expression input = createConstant(
                         type, value == null, stringCoercibility, (_, execution) -> source.apply(execution))
@@ -212,15 +227,15 @@ public final class Binding {
     public Expression bindSystemVariable(Node.SystemVariable variable) {
         Expression input = bindInput(
                 Coercibility.SYSCONST, execution -> execution.getSessionAccess().getSystemVariable(variable));
-        return context.getSessionAccess().isUnsignedVariable(variable)
+        return getContext().getSessionAccess().isUnsignedVariable(variable)
                 ? input.mapValue(ColumnType.BIGINT_UNSIGNED, (value, _) -> value)
                 : input;
     }
 
     /** {@code mayBeAssigned} says whether the statement itself can assign the variable, and so change its type. */
     public Expression bindUserVariable(String name, boolean mayBeAssigned) {
-        Collation collation = context.getSessionAccess().findVariableCollation(name);
-        boolean hasConnectionCollation = context.getSessionAccess().hasConnectionCollation(name);
+        Collation collation = getContext().getSessionAccess().findVariableCollation(name);
+        boolean hasConnectionCollation = getContext().getSessionAccess().hasConnectionCollation(name);
         guards.add(execution -> execution.getSessionAccess().findVariableCollation(name) == collation
                 && execution.getSessionAccess().hasConnectionCollation(name) == hasConnectionCollation);
         Function<EvaluationContext, @Nullable Object> source =
@@ -228,7 +243,7 @@ public final class Binding {
         Expression variable = collation == null
                 ? bindInput(hasConnectionCollation ? Coercibility.VARIABLE : Coercibility.COERCIBLE, source)
                 : bindInput(Coercibility.IMPLICIT, collation, source);
-        Class<?> valueClass = getValueClass(source.apply(context));
+        Class<?> valueClass = getValueClass(source.apply(getContext()));
         if (!mayBeAssigned && valueClass != BigInteger.class) {
             return variable;
         }

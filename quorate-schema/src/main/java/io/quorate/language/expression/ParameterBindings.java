@@ -46,7 +46,6 @@ public final class ParameterBindings {
     }
 
     private final Binding binding;
-    private final EvaluationContext context;
     private final Map<Integer, Derivation> derivations = new HashMap<>();
 
     /** The filter and the index key of a condition share one guard, and one conversion in each execution. */
@@ -55,14 +54,13 @@ public final class ParameterBindings {
     /** The calls that have an integer type in MySQL, unless the value of one of their parameters widens it. */
     private final IdentityHashMap<Node, ParameterType> integerCalls = new IdentityHashMap<>(1);
 
-    ParameterBindings(Binding binding, EvaluationContext context) {
+    ParameterBindings(Binding binding) {
         this.binding = binding;
-        this.context = context;
     }
 
     /** Returns whether the parameters are placeholders, and not the literals of a text statement. */
     public boolean arePlaceholders() {
-        return context.isPreparedStatement();
+        return binding.getContext().isPreparedStatement();
     }
 
     /** The first derivation is final, because planning binds a placeholder again without its context. */
@@ -85,12 +83,13 @@ public final class ParameterBindings {
     public boolean changesSignedness() {
         return derivations.entrySet().stream()
                 .filter(entry -> entry.getValue().widensAboveSignedRange)
-                .anyMatch(entry -> !(context.getParameter(entry.getKey()) instanceof Number));
+                .anyMatch(entry -> !(binding.getContext().getParameter(entry.getKey()) instanceof Number));
     }
 
     public boolean isBoundAsString(Node node) {
         return node instanceof Node.Parameter(int index)
-                && (context.getParameter(index) instanceof Text || context.getParameter(index) instanceof Binary);
+                && (binding.getContext().getParameter(index) instanceof Text
+                        || binding.getContext().getParameter(index) instanceof Binary);
     }
 
     public Expression bindParameter(int index) {
@@ -128,7 +127,7 @@ public final class ParameterBindings {
                             : converted;
                 })
                 .cacheIfConstant();
-        Object value = parsed.evaluate(context);
+        Object value = parsed.evaluate(binding.getContext());
         ParameterType actualType = findActualType(type, value);
         binding.addGuard(execution -> findActualType(type, parsed.evaluate(execution)) == actualType);
         if (actualType == null) {

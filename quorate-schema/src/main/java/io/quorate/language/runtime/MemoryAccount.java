@@ -97,15 +97,26 @@ public final class MemoryAccount {
         return value instanceof Binary binary ? binary.bytes().length : 0;
     }
 
-    /** Adds {@code bytes}, which is negative for memory that has been freed. */
+    /** Adds {@code bytes}, also if it throws. A negative number, for memory that has been freed, always succeeds. */
     public void addBytes(long bytes) {
         usedBytes += bytes;
-        if (usedBytes > limitBytes) {
-            throw new SqlException(errorCode, description + " (the limit is " + (limitBytes >> 20) + " MiB)");
+        if (bytes > 0 && (usedBytes > limitBytes || !reservation.growTo(usedBytes))) {
+            throw createRefusal(0);
         }
-        if (bytes > 0 && !reservation.growTo(usedBytes)) {
-            throw createExhaustionError();
-        }
+    }
+
+    /** Like {@link #addBytes}, but returns false and adds nothing instead of throwing. */
+    public boolean tryAddBytes(long bytes) {
+        boolean fits = usedBytes + bytes <= limitBytes && reservation.growTo(usedBytes + bytes);
+        usedBytes += fits ? bytes : 0;
+        return fits;
+    }
+
+    /** Returns the error for {@code bytes} that {@link #tryAddBytes} has refused. */
+    public SqlException createRefusal(long bytes) {
+        return usedBytes + bytes > limitBytes
+                ? new SqlException(errorCode, description + " (the limit is " + (limitBytes >> 20) + " MiB)")
+                : createExhaustionError();
     }
 
     SqlException createExhaustionError() {

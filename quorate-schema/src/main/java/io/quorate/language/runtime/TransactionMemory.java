@@ -25,17 +25,28 @@ public final class TransactionMemory {
 
     public MemoryAccount openAccount(long limitBytes, String description) {
         return new MemoryAccount(
-                new TransactionReservation(), limitBytes, ErrorCode.TRANSACTION_TOO_LARGE, description);
+                new TransactionReservation(true), limitBytes, ErrorCode.TRANSACTION_TOO_LARGE, description);
+    }
+
+    /** Opens an account for data that can be computed again, which leaves the headroom to the transactions' writes. */
+    public MemoryAccount openCacheAccount(long limitBytes, String description) {
+        return new MemoryAccount(
+                new TransactionReservation(false), limitBytes, ErrorCode.TRANSACTION_TOO_LARGE, description);
     }
 
     private final class TransactionReservation implements MemoryAccount.Reservation {
         private final MemoryAccount.Reservation chunks = new MemoryAccount.PoolReservation(pool);
+        private final boolean mayUseHeadroom;
         private boolean ownsHeadroom;
+
+        TransactionReservation(boolean mayUseHeadroom) {
+            this.mayUseHeadroom = mayUseHeadroom;
+        }
 
         @Override
         public boolean growTo(long bytes) {
             if (bytes > LARGE_TRANSACTION_BYTES && !ownsHeadroom && pool.availablePermits() < headroomChunkCount) {
-                ownsHeadroom = isHeadroomTaken.compareAndSet(false, true);
+                ownsHeadroom = mayUseHeadroom && isHeadroomTaken.compareAndSet(false, true);
                 if (!ownsHeadroom) {
                     return false;
                 }

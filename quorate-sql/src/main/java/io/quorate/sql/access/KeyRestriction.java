@@ -3,7 +3,6 @@ package io.quorate.sql.access;
 import io.quorate.language.expression.Conversions;
 import io.quorate.language.expression.EvaluationContext;
 import io.quorate.language.expression.Expression;
-import io.quorate.language.function.ExpressionBinder;
 import io.quorate.language.syntax.Node;
 import io.quorate.schema.ColumnType;
 import io.quorate.schema.codec.KeyCodec;
@@ -39,14 +38,12 @@ public final class KeyRestriction {
 
     private final TableLayout table;
     private final List<Integer> indexNumbers;
-    private final ConditionAnalyzer analyzer;
     private final Ranges ranges;
 
     KeyRestriction(TableLayout table, List<Integer> indexNumbers, Node predicate, ScanBindings bindings) {
         this.table = table;
         this.indexNumbers = indexNumbers;
-        analyzer = new ConditionAnalyzer(bindings);
-        ranges = bindCondition(predicate, bindings.getBinder());
+        ranges = bindCondition(predicate, bindings);
     }
 
     public boolean excludesKeys(EvaluationContext context) {
@@ -56,27 +53,27 @@ public final class KeyRestriction {
                                 number -> !getPossibleKeys(number, true).isCoveredBy(ranges.compute(number, context)));
     }
 
-    private Ranges bindCondition(Node condition, ExpressionBinder binder) {
+    private Ranges bindCondition(Node condition, ScanBindings bindings) {
         Node node = expandNegation(condition);
         if (isRowComparisonWithoutRanges(node, table)) {
             return (_, _) -> ALL_KEYS;
         }
         if (node instanceof Node.Call list && list.name().equals(EXCLUSIONS)) {
-            return bindExclusions(list.arguments(), binder);
+            return bindExclusions(list.arguments(), bindings);
         }
         if (!(node instanceof Node.Call call
                 && (call.name().equals("AND") || call.name().equals("OR")))) {
-            return bindComparison(node, binder);
+            return bindComparison(node, bindings);
         }
         List<Ranges> operands = call.arguments().stream()
-                .map(operand -> bindCondition(operand, binder))
+                .map(operand -> bindCondition(operand, bindings))
                 .toList();
         if (call.name().equals("OR")) {
             return (number, context) -> KeyRange.mergeRanges(operands.stream()
                     .flatMap(operand -> operand.compute(number, context).stream())
                     .collect(Collectors.toCollection(ArrayList::new)));
         }
-        List<KeyCondition> equalities = listIntegerEqualities(call);
+        List<KeyCondition> equalities = listIntegerEqualities(call, new ConditionAnalyzer(bindings));
         return (number, context) -> areContradictory(equalities, context)
                 ? List.of()
                 : operands.stream()
@@ -84,8 +81,7 @@ public final class KeyRestriction {
                         .reduce(ALL_KEYS, KeyRange::intersectRanges);
     }
 
-    private List<KeyCondition> listIntegerEqualities(Node.Call conjunction) {
-
+    private List<KeyCondition> listIntegerEqualities(Node.Call conjunction, ConditionAnalyzer analyzer) {
         return conjunction.splitOperands("AND").stream()
                 .filter(operand ->
                         operand instanceof Node.Call call && call.name().equals("="))
@@ -131,9 +127,9 @@ public final class KeyRestriction {
     }
 
     /** MySQL derives no ranges if one of {@code inequalities} excludes no value that the column can have. */
-    private Ranges bindExclusions(List<Node> inequalities, ExpressionBinder binder) {
+    private Ranges bindExclusions(List<Node> inequalities, ScanBindings bindings) {
         List<Ranges> operands = inequalities.stream()
-                .map(operand -> bindCondition(operand, binder))
+                .map(operand -> bindCondition(operand, bindings))
                 .toList();
         return (number, context) -> {
             List<List<KeyRange>> rangeLists = operands.stream()
@@ -147,12 +143,13 @@ public final class KeyRestriction {
         };
     }
 
-    private Ranges bindComparison(Node node, ExpressionBinder binder) {
+    private Ranges bindComparison(Node node, ScanBindings bindings) {
         if (!node.containsNode(Node.ColumnName.class::isInstance)) {
-            Expression value = binder.bindCondition(node);
+            Expression value = bindings.getBinder().bindCondition(node);
             return (_, context) -> !value.constant() || value.isTrue(new Object[0], context) ? ALL_KEYS : List.of();
         }
-        List<KeyCondition> conditions = analyzer.listAlternatives(node).getFirst();
+        List<KeyCondition> conditions =
+                new ConditionAnalyzer(bindings).listAlternatives(node).getFirst();
         if (node instanceof Node.Call call
                 && call.name().equals("ISNULL")
                 && !conditions.isEmpty()

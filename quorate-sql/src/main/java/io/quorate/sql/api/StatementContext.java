@@ -5,6 +5,7 @@ import io.quorate.commit.CommitTag;
 import io.quorate.language.parse.LexicalMode;
 import io.quorate.language.runtime.SessionOptions;
 import io.quorate.language.runtime.SqlMode;
+import io.quorate.language.runtime.StatementMemory;
 import io.quorate.schema.ForeignKeyMode;
 import io.quorate.schema.TableDefinition;
 import io.quorate.store.ReadView;
@@ -68,6 +69,11 @@ public interface StatementContext {
 
     /** Returns whether KILL, and not a disconnection or shutdown, has interrupted the statement. */
     boolean isKilled();
+
+    /** Counts {@code units} scanned rows, and throws if the statement must stop. */
+    void recordWork(int units);
+
+    StatementMemory getStatementMemory();
 
     /** Waits for {@code future} and rethrows its {@code SqlException}; throws error 1317 on KILL or disconnection. */
     <T extends @Nullable Object> T awaitResult(CompletableFuture<T> future);

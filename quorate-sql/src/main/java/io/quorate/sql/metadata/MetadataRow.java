@@ -1,8 +1,11 @@
 package io.quorate.sql.metadata;
 
+import io.quorate.language.runtime.MemoryAccount;
 import io.quorate.schema.value.Numbers;
 import io.quorate.schema.value.Text;
+import io.quorate.sql.api.StatementContext;
 import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,8 +40,23 @@ final class MetadataRow {
         return Text.of(value).equals(values.get(columnName));
     }
 
-    static List<@Nullable Object[]> toArrays(Stream<MetadataRow> rows, List<String> columnNames) {
-        return rows.map(row -> columnNames.stream().map(row.values::get).toArray())
-                .toList();
+    /** Returns the values of {@code rows}, and counts the work of each row as it is read. */
+    static Stream<@Nullable Object[]> toArrays(
+            Stream<MetadataRow> rows, List<String> columnNames, StatementContext context) {
+        return rows.map(row -> {
+            context.recordWork(1);
+            return columnNames.stream().map(row.values::get).toArray();
+        });
+    }
+
+    /** Like {@link #toArrays}, and charges the rows to the statement's memory. */
+    static List<@Nullable Object[]> collectArrays(
+            Stream<MetadataRow> rows, List<String> columnNames, StatementContext context) {
+        List<@Nullable Object[]> arrays = new ArrayList<>();
+        toArrays(rows, columnNames, context).forEach(row -> {
+            context.getStatementMemory().addAttemptBytes(MemoryAccount.estimateRowBytes(row));
+            arrays.add(row);
+        });
+        return arrays;
     }
 }

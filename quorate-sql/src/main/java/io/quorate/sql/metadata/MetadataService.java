@@ -3,6 +3,7 @@ package io.quorate.sql.metadata;
 import io.quorate.language.parse.TokenCursor;
 import io.quorate.language.syntax.Statement;
 import io.quorate.schema.DatabaseDefinition;
+import io.quorate.schema.TableDefinition;
 import io.quorate.sql.api.DdlService;
 import io.quorate.sql.api.ResultColumn;
 import io.quorate.sql.api.RowSet;
@@ -12,6 +13,8 @@ import io.quorate.store.Store;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Answers SHOW and DESCRIBE statements, and supplies the system tables to the query planner. Thread-safe. */
@@ -63,13 +66,22 @@ public final class MetadataService {
                 .orElse(null);
     }
 
-    public List<@Nullable Object[]> readRows(String database, String table, StatementContext context) {
+    /**
+     * Returns a source that gives the same rows each time. Those that describe the parts of definitions can number millions,
+     * so they are computed as they are read. Others are kept in the statement's memory.
+     */
+    public Supplier<Stream<@Nullable Object[]>> openTable(String database, String table, StatementContext context) {
         SystemTables.SystemTable systemTable =
                 SystemTables.findTable(database + "." + table).orElseThrow();
-        return applySystemRows(
-                context,
-                rows -> MetadataRow.toArrays(
-                        rows.readRows(systemTable, rows.view().getCatalog().listTables()),
-                        systemTable.listColumnNames()));
+        List<String> names = systemTable.listColumnNames();
+        return applySystemRows(context, rows -> {
+            List<TableDefinition> tables = rows.view().getCatalog().listTables();
+            Function<TableRows, Stream<MetadataRow>> describer = rows.findDefinitionDescriber(systemTable);
+            if (describer != null) {
+                return () ->
+                        MetadataRow.toArrays(tables.stream().map(TableRows::new).flatMap(describer), names, context);
+            }
+            return MetadataRow.collectArrays(rows.readRows(systemTable, tables), names, context)::stream;
+        });
     }
 }

@@ -284,8 +284,10 @@ final class ShowExecutor {
         }
         return new RowSet(
                 projection.columns(),
-                MetadataRow.toArrays(
-                        systemRows.readRows(projection.source(), tables).filter(filter), projection.sourceNames()));
+                MetadataRow.collectArrays(
+                        systemRows.readRows(projection.source(), tables).filter(filter),
+                        projection.sourceNames(),
+                        context));
     }
 
     /** Names the first column {@code label}, followed by the statement's LIKE pattern if it has one. */

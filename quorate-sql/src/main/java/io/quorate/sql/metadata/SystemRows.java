@@ -10,6 +10,7 @@ import io.quorate.sql.api.DigestSummary;
 import io.quorate.sql.api.StatementContext;
 import io.quorate.store.ReadView;
 import io.quorate.store.Store;
+import io.quorate.store.catalog.Catalog;
 import io.quorate.transaction.InternalDatabase;
 import java.lang.management.ManagementFactory;
 import java.util.Arrays;
@@ -20,7 +21,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Produces the rows of the system tables for one statement, from one view of the store. */
 record SystemRows(Store store, ReadView view, StatementContext context) {
@@ -36,15 +39,6 @@ record SystemRows(Store store, ReadView view, StatementContext context) {
                         SystemTables.listNames().stream().map(SystemRows::describeSystemTable),
                         tableRows.map(this::describeTable));
             case "information_schema.partitions" -> tableRows.map(this::describeTable);
-            case "information_schema.columns" ->
-                tableRows.flatMap(rows -> rows.describeColumns(
-                        context.getTimeZone(), context.getOptions().role()));
-            case "information_schema.statistics" -> tableRows.flatMap(rows -> rows.describeIndexColumns(_ -> true));
-            case "information_schema.key_column_usage" -> tableRows.flatMap(TableRows::describeKeyColumns);
-            case "information_schema.referential_constraints" ->
-                tableRows.flatMap(rows -> rows.describeReferences(view.getCatalog()));
-            case "information_schema.table_constraints" -> tableRows.flatMap(TableRows::describeConstraints);
-            case "information_schema.check_constraints" -> tableRows.flatMap(TableRows::describeChecks);
             case "information_schema.character_sets" ->
                 Arrays.stream(CharacterSet.values()).map(SystemRows::describeCharacterSet);
             case "information_schema.collations", "information_schema.collation_character_set_applicability" ->
@@ -62,8 +56,28 @@ record SystemRows(Store store, ReadView view, StatementContext context) {
             case "performance_schema.global_status", "performance_schema.session_status" ->
                 describeVariables(listStatusVariables());
             case "performance_schema.user_variables_by_thread" -> describeVariables(context.listUserVariables());
-            // The other tables list objects that cannot exist, such as views and triggers.
-            default -> Stream.empty();
+            default -> {
+                Function<TableRows, Stream<MetadataRow>> describer = findDefinitionDescriber(systemTable);
+                // The other tables list objects that cannot exist, such as views and triggers.
+                yield describer == null ? Stream.empty() : tableRows.flatMap(describer);
+            }
+        };
+    }
+
+    /** Returns null unless {@code systemTable} describes the parts of definitions. The result outlasts {@code view}. */
+    @Nullable
+    Function<TableRows, Stream<MetadataRow>> findDefinitionDescriber(SystemTables.SystemTable systemTable) {
+        Catalog catalog = view.getCatalog();
+        return switch (systemTable.name()) {
+            case "information_schema.columns" ->
+                rows -> rows.describeColumns(
+                        context.getTimeZone(), context.getOptions().role());
+            case "information_schema.statistics" -> rows -> rows.describeIndexColumns(_ -> true);
+            case "information_schema.key_column_usage" -> TableRows::describeKeyColumns;
+            case "information_schema.referential_constraints" -> rows -> rows.describeReferences(catalog);
+            case "information_schema.table_constraints" -> TableRows::describeConstraints;
+            case "information_schema.check_constraints" -> TableRows::describeChecks;
+            default -> null;
         };
     }
 

@@ -12,6 +12,7 @@ import io.quorate.transaction.TableWrites;
 import io.quorate.transaction.Transaction;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a plan uses of the session and the transaction in one execution. */
@@ -46,7 +47,7 @@ public interface ExecutionContext extends EvaluationContext {
     /** Returns the account for rows that the statement holds in memory. */
     MemoryAccount getMemory();
 
-    List<@Nullable Object[]> readSystemTable(String database, String table);
+    Stream<@Nullable Object[]> readSystemTable(String database, String table);
 
     /** Sets the result of {@link #getOuterRow}. */
     void setOuterRow(int slot, @Nullable Object[] row);

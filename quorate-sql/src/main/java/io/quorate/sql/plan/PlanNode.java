@@ -48,7 +48,10 @@ public sealed interface PlanNode extends RowSource
     record SystemTableScan(String database, String table, String alias) implements PlanNode {
         @Override
         public boolean produceRows(ExecutionContext context, Predicate<@Nullable Object[]> consumer) {
-            return context.readSystemTable(database, table).stream().allMatch(consumer);
+            return context.readSystemTable(database, table).allMatch(row -> {
+                context.recordWork(1);
+                return consumer.test(row);
+            });
         }
     }
 

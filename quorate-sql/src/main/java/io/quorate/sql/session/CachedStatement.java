@@ -39,10 +39,18 @@ final class CachedStatement {
     /** The text, and the values of its literals. */
     private static final int BYTES_PER_CHARACTER = 2;
 
-    /** A plan with everything that planning depended on. */
+    /** The size of the layouts of small tables, which {@link #OVERHEAD_BYTES} includes. */
+    private static final int INCLUDED_LAYOUT_BYTES = 1024;
+
+    /**
+     * A plan with everything that planning depended on.
+     *
+     * @param layoutBytes the size of its tables' layouts, which counts only in the cache so that a point read needs no shared memory
+     */
     record Variant(
             StatementPlan plan,
             long bytes,
+            long layoutBytes,
             long schemaVersion,
             @Nullable String database,
             Collation collation,
@@ -50,6 +58,10 @@ final class CachedStatement {
             boolean isPrepared,
             List<Binding.TypeGuard> guards,
             List<Consumer<EvaluationContext>> literalChecks) {
+        long getCachedBytes() {
+            return bytes + layoutBytes;
+        }
+
         StatementPlan getCheckedPlan(Execution execution) {
             if (execution.invocation.source() == null && !literalChecks.isEmpty()) {
                 if (plan.root() instanceof WritePlan
@@ -115,7 +127,7 @@ final class CachedStatement {
     int estimateBytes() {
         return Math.clamp(
                 estimateTreeBytes()
-                        + variants.stream().mapToLong(Variant::bytes).sum(),
+                        + variants.stream().mapToLong(Variant::getCachedBytes).sum(),
                 0,
                 Integer.MAX_VALUE);
     }
@@ -137,9 +149,14 @@ final class CachedStatement {
         long previousBytes = memory.getAttemptBytes();
         PlanningContext planning = execution.createPlanningContext(catalog);
         StatementPlan plan = StatementPlan.of(createPlan(statement, planning, execution), planning);
+        planning.binding().finishBinding();
+        long layoutBytes = planning.tables().listUses().stream()
+                .mapToLong(use -> use.table().estimateBytes())
+                .sum();
         Variant added = new Variant(
                 plan,
                 memory.getAttemptBytes() - previousBytes,
+                Math.max(layoutBytes - INCLUDED_LAYOUT_BYTES, 0),
                 catalog.getSchemaVersion(),
                 planning.database(),
                 planning.binding().getConnectionCollation(),
@@ -175,11 +192,16 @@ final class CachedStatement {
     }
 
     /** Called under the monitor of the {@link StatementCache}. */
+    void removeVariantsBefore(long schemaVersion) {
+        variants = variants.stream()
+                .filter(variant -> variant.schemaVersion() >= schemaVersion)
+                .toList();
+    }
+
+    /** Called under the monitor of the {@link StatementCache}. */
     void addVariant(Variant added) {
-        List<Variant> known = variants;
-        variants = Stream.concat(
-                        Stream.of(added),
-                        known.stream().filter(variant -> variant.schemaVersion() >= added.schemaVersion()))
+        removeVariantsBefore(added.schemaVersion());
+        variants = Stream.concat(Stream.of(added), variants.stream())
                 .limit(MAX_PLAN_COUNT)
                 .toList();
     }

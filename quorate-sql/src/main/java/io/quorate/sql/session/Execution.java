@@ -61,6 +61,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt to run a statement: its arguments, warnings and memory, and its view of the session. */
@@ -89,7 +90,7 @@ final class Execution implements ExecutionContext, StatementContext {
     /** The state that point reads and writes never need. */
     private record Caches(
             IdentityHashMap<Evaluator, @Nullable Object> constants,
-            Map<List<String>, List<@Nullable Object[]>> systemTables,
+            Map<List<String>, Supplier<Stream<@Nullable Object[]>>> systemTables,
             IdentityHashMap<PlanNode, Object> nodeStates) {}
 
     Execution(SqlSession session, StatementRunner runner, Invocation invocation, @Nullable CommitTag commitTag) {
@@ -330,19 +331,18 @@ final class Execution implements ExecutionContext, StatementContext {
     }
 
     @Override
-    public List<@Nullable Object[]> readSystemTable(String database, String table) {
+    public Stream<@Nullable Object[]> readSystemTable(String database, String table) {
         control.requireWorker();
         runner.confirmQuery();
-        List<@Nullable Object[]> rows = getCaches()
+        Supplier<Stream<@Nullable Object[]>> rows = getCaches()
                 .systemTables()
                 .computeIfAbsent(
-                        List.of(database, table), _ -> session.services.metadata.readRows(database, table, this));
+                        List.of(database, table), _ -> session.services.metadata.openTable(database, table, this));
         checkReplicaReadable();
-        recordWork(rows.size());
         if (DictionaryReads.isDictionaryView(database, table)) {
             session.transactions.recordTableUse();
         }
-        return rows;
+        return rows.get();
     }
 
     @Override

@@ -431,6 +431,7 @@ final class SessionTransactions {
             clearNextCharacteristics();
         }
         transaction = null;
+        shownTables = null;
         consistentTransaction = null;
         multiStatement = false;
         hasUsedTable = false;

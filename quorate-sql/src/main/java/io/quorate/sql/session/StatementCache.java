@@ -14,6 +14,10 @@ import org.jspecify.annotations.Nullable;
 /** The parsed statements of all sessions by normalized text. Thread-safe. */
 final class StatementCache {
     private static final int HEAP_DIVISOR = 32;
+
+    /** Outdated plans are removed only after this many schema changes, so that few of them delay a statement. */
+    private static final int MAX_SCHEMA_VERSION_COUNT = 16;
+
     /** A statement and the number of prepared statements that share it. */
     private record Retention(CachedStatement statement, int referenceCount) {}
 
@@ -25,6 +29,8 @@ final class StatementCache {
     private final Map<StatementText, Retention> retentions = new HashMap<>();
     private final long maxRetainedBytes;
     private long retainedBytes;
+    private long schemaVersion;
+    private int schemaVersionCount;
 
     StatementCache(long maxRetainedBytes) {
         this.maxRetainedBytes = maxRetainedBytes;
@@ -41,9 +47,15 @@ final class StatementCache {
 
     /** Keeps {@code variant} in {@code statement}, unless the prepared statements have no room for it. */
     synchronized void addPlan(CachedStatement statement, CachedStatement.Variant variant) {
+        if (variant.schemaVersion() > schemaVersion) {
+            schemaVersion = variant.schemaVersion();
+            if (++schemaVersionCount % MAX_SCHEMA_VERSION_COUNT == 0) {
+                removeOutdatedPlans();
+            }
+        }
         Retention retention = retentions.get(statement.getText());
         boolean retained = retention != null && retention.statement().equals(statement);
-        if (retained && retainedBytes + variant.bytes() > maxRetainedBytes) {
+        if (retained && retainedBytes + variant.getCachedBytes() > maxRetainedBytes) {
             return;
         }
         int previousBytes = statement.estimateBytes();
@@ -51,6 +63,17 @@ final class StatementCache {
         retainedBytes += retained ? statement.estimateBytes() - previousBytes : 0;
         // The cache weighs an entry only when it is written.
         statements.asMap().replace(statement.getText(), statement, statement);
+    }
+
+    /** Such a plan keeps the former definitions of its tables, which its weight does not include. */
+    private void removeOutdatedPlans() {
+        for (Retention retention : retentions.values()) {
+            retainedBytes -= retention.statement().estimateBytes();
+            retention.statement().removeVariantsBefore(schemaVersion);
+            retainedBytes += retention.statement().estimateBytes();
+        }
+        // An entry keeps its higher weight until it gets a new plan.
+        statements.asMap().values().forEach(statement -> statement.removeVariantsBefore(schemaVersion));
     }
 
     /**
