@@ -18,7 +18,7 @@ MySQL has the same split: its table scan matches the neighbors of a constant, an
 **Fix.** `WideColumnComparisons` converts the string and floating-point constants of `=`, `<=>`, `<=`, `>=`, `IN` and `BETWEEN` to decimals, before both the filter and the keys are derived. That is the answer of MySQL's index.
 A double beside a `DECIMAL` with a fraction is approximate by nature, so it keeps the answer of the table scan, and `ConditionAnalyzer` widens its key to the adjacent doubles.
 
-**Cost.** Without an index, `n IN (1.5e18, 2)` no longer matches 1500000000000000001, which MySQL's table scan does. The negation of such a condition still rounds, as in all of MySQL's plans, so that row satisfies neither.
+**Cost.** Without an index, `n IN (1.5e18, 2)` no longer matches 1500000000000000001, which MySQL's table scan does. The negation of such a condition still rounds, as in all of MySQL's plans, so that row satisfied neither, until [a later fix](bug-row-matches-neither-in-nor-not-in.md).
 An equality of a wide fractional `DECIMAL` and a double reads a short range instead of one key.
 
 **Tests.** `IndexedComparisonTest` runs seeded reads and writes on two tables that differ only in an index, for nine column types, with literals, parameters and variables.

@@ -111,6 +111,25 @@ class BigintComparisonTest extends EngineTestBase {
     }
 
     @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "NOT (%s IN (1.5e18, 2))",
+                "%s NOT BETWEEN 2 AND 1.5e18",
+                "%s IN (1.5e18, 2) IS NOT TRUE",
+                "%s IN (1.5e18, 2) IS FALSE",
+                "%s <> @d",
+                "%s > @d"
+            })
+    void matchesOtherRowsWithNegation(String condition) {
+        first.executeAll("SET @d = 1.5e18");
+
+        for (String column : List.of("n", "k")) {
+            String query = "SELECT SUM(id) FROM large WHERE " + condition.formatted(column);
+            assertThat(first.execute(query)).as(query).isEqualTo("2");
+        }
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"n IN (?, ?)", "k IN (?, ?)", "n BETWEEN ? AND ?", "k BETWEEN ? AND ?"})
     void roundsNoColumnForParametersThatIndexCouldAnswer(String condition) {
         assertThat(first.execute(first.prepare("SELECT SUM(id) FROM large WHERE " + condition), 2.0, 1.5e18))

@@ -22,8 +22,8 @@ final class WideColumnComparisons {
     /** All decimals of up to this many digits have distinct doubles. */
     private static final int DOUBLE_DIGITS = 15;
 
-    /** The other operators match no more rows with rounding than without it. */
-    private static final Set<String> INCLUSIVE_OPERATORS = Set.of("=", "<=>", "<=", ">=");
+    private static final Set<String> COMPARISON_OPERATORS = Set.of("=", "<=>", "<=", ">=", "<>", "<", ">");
+    private static final Set<String> LOGICAL_OPERATORS = Set.of("AND", "OR", "XOR", "NOT", "IS TRUE", "IS FALSE");
 
     private WideColumnComparisons() {}
 
@@ -32,12 +32,12 @@ final class WideColumnComparisons {
                 && type.getPrecision() > DOUBLE_DIGITS;
     }
 
-    /** Rewrites the comparisons in {@code predicate} from which a key could be derived. */
+    /** Rewrites the comparisons in {@code predicate} from which a key could be derived, and their negations, which must match the other rows. */
     static Node rewritePredicate(Node predicate, ExpressionBinder binder) {
         if (!(predicate instanceof Node.Call call) || !call.containsNode(Node.ColumnName.class::isInstance)) {
             return predicate;
         }
-        if (call.name().equals("AND") || call.name().equals("OR")) {
+        if (LOGICAL_OPERATORS.contains(call.name())) {
             return new Node.Call(
                     call.name(),
                     call.arguments().stream()
@@ -45,7 +45,7 @@ final class WideColumnComparisons {
                             .toList());
         }
         boolean isList = call.name().equals("IN") || call.name().equals("BETWEEN");
-        if (!isList && !INCLUSIVE_OPERATORS.contains(call.name())) {
+        if (!isList && !COMPARISON_OPERATORS.contains(call.name())) {
             return call;
         }
         int columnIndex = isList || call.arguments().getFirst() instanceof Node.ColumnName ? 0 : 1;
@@ -64,6 +64,10 @@ final class WideColumnComparisons {
         boolean hasApproximateValue = false;
         for (int index = 0; index < nodes.size(); index++) {
             Expression value = operands.get(index);
+            if (value.isNullLiteral() && call.name().equals("BETWEEN")) {
+                // No row satisfies this, so its negation can round as in MySQL.
+                return call;
+            }
             if (index == columnIndex || value.isNullLiteral()) {
                 continue;
             }
