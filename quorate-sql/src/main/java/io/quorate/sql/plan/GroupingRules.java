@@ -9,6 +9,7 @@ import io.quorate.schema.Column;
 import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.TableDefinition;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -108,13 +109,16 @@ record GroupingRules(Statement.Select query, SelectList selectList, List<Node> g
     private List<Node> listDependentColumns() {
         List<Node> determined = new ArrayList<>(groupBy);
         JoinGroup group = from.createJoinGroup(query.selection().where());
+        BitSet notNullPositions = new BitSet();
+        addNotNullColumns(group, notNullPositions);
         int previousCount;
         do {
             previousCount = determined.size();
             addEqualColumns(group, determined);
             for (int index = 0; index < from.getRelations().size(); index++) {
                 if (from.getRelations().get(index) instanceof Relation.UserTable table) {
-                    addTableColumns(table.use().table().getDefinition(), from.getOffset(index), determined);
+                    addTableColumns(
+                            table.use().table().getDefinition(), from.getOffset(index), determined, notNullPositions);
                 }
             }
         } while (determined.size() > previousCount);
@@ -143,6 +147,39 @@ record GroupingRules(Statement.Select query, SelectList selectList, List<Node> g
         }
     }
 
+    /** Adds the columns that the conditions allow to be NULL only where an outer join makes their whole table NULL. */
+    private void addNotNullColumns(JoinGroup group, BitSet positions) {
+        for (JoinGroup.Condition condition : group.conditions()) {
+            listNotNullOperands(condition.node()).stream()
+                    .mapToInt(condition.scope()::findPosition)
+                    .filter(position -> position >= 0 && isInTables(position, group.getTables()))
+                    .forEach(positions::set);
+        }
+        for (JoinGroup.Member member : group.members()) {
+            JoinGroup optional = member.optional();
+            if (optional != null) {
+                addNotNullColumns(optional, positions);
+            }
+        }
+    }
+
+    /** Returns the operands for whose NULL {@code condition} is not true. */
+    private static List<Node> listNotNullOperands(Node condition) {
+        if (!(condition instanceof Node.Call call)) {
+            return List.of();
+        }
+        return switch (call.name()) {
+            case "=", "<>", "<", "<=", ">", ">=", "LIKE" -> call.arguments();
+            case "IN", "BETWEEN" -> call.arguments().subList(0, 1);
+            case "NOT" ->
+                call.arguments().getFirst() instanceof Node.Call test
+                                && test.name().equals("ISNULL")
+                        ? test.arguments()
+                        : List.of();
+            default -> List.of();
+        };
+    }
+
     private void addEqualColumn(List<Node> sides, Scope scope, long tables, List<Node> determined) {
         int position = scope.findPosition(sides.getFirst());
         Node value = sides.getLast();
@@ -169,13 +206,15 @@ record GroupingRules(Statement.Select query, SelectList selectList, List<Node> g
         return determined.stream().anyMatch(node -> from.getScope().findPosition(node) == position);
     }
 
-    /** Adds the generated columns of determined ones, and all columns if a unique key is determined. */
-    private void addTableColumns(TableDefinition table, int offset, List<Node> determined) {
+    /** Adds the generated columns of determined ones, and all columns if a unique key is determined and has no NULL. */
+    private void addTableColumns(TableDefinition table, int offset, List<Node> determined, BitSet notNullPositions) {
         IntPredicate isDetermined = id -> isDetermined(offset + table.findColumnPositionById(id), determined);
         boolean determinesRow = table.declaredIndexes().stream()
                 .filter(IndexDefinition::unique)
                 .anyMatch(index -> table.getIndexColumns(index).stream()
-                        .allMatch(column -> !column.nullable() && isDetermined.test(column.id())));
+                        .allMatch(column -> (!column.nullable()
+                                        || notNullPositions.get(offset + table.findColumnPositionById(column.id())))
+                                && isDetermined.test(column.id())));
         for (Column column : table.declaredColumns()) {
             boolean isComputable = column.findExpression()
                     .filter(expression -> expression.columnIds().stream().allMatch(isDetermined::test))
