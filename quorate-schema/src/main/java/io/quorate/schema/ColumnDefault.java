@@ -1,10 +1,12 @@
 package io.quorate.schema;
 
+import io.quorate.schema.value.Temporals;
 import io.quorate.schema.value.Text;
 import io.quorate.schema.value.Uuids;
 import io.quorate.schema.value.ValueFormat;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.UUID;
@@ -34,16 +36,23 @@ public sealed interface ColumnDefault {
             return function.format.formatted(scale == 0 ? "" : scale);
         }
 
-        public Object computeValue(Instant statementTime, ZoneId zone) {
+        /** Returns the value to coerce to a column of {@code type}. */
+        public Object computeValue(Instant statementTime, ZoneId zone, ColumnType type) {
             return switch (function) {
-                case NOW -> Text.of(ValueFormat.format(statementTime, scale, zone));
+                case NOW -> formatTime(statementTime, zone, type);
                 case CURDATE -> LocalDate.ofInstant(statementTime, zone);
-                case UTC_TIMESTAMP -> Text.of(ValueFormat.format(statementTime, 0, ZoneOffset.UTC));
+                case UTC_TIMESTAMP -> formatTime(statementTime, ZoneOffset.UTC, type);
                 case UNIX_TIMESTAMP -> statementTime.getEpochSecond();
                 case UUID -> Text.of(Uuids.generateUuid().toString());
                 case BINARY_UUID -> Uuids.toBinary(Uuids.generateUuid());
                 case ORDERED_UUID -> Uuids.toBinary(Uuids.swapTimeFields(Uuids.generateUuid()));
             };
+        }
+
+        private Object formatTime(Instant time, ZoneId zone, ColumnType type) {
+            return type.kind().isNumeric() && !type.kind().isBitOrYear()
+                    ? LocalDateTime.ofInstant(Temporals.truncateInstant(time, scale), zone)
+                    : Text.of(ValueFormat.format(time, scale, zone));
         }
     }
 

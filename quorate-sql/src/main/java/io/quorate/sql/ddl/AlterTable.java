@@ -167,7 +167,7 @@ public record AlterTable(TableName table, TableClauses clauses) implements DdlSt
             case ColumnDefault.ConstantExpression expression -> expression.value();
             case ColumnDefault.Call call
             when call.function().isConstantInStatement() ->
-                Coercion.coerce(call.computeValue(now, zone), column, zone, 0);
+                Coercion.coerce(call.computeValue(now, zone, column.type()), column, zone, 0);
             // Each node would compute other values for the existing rows.
             case ColumnDefault.Call call ->
                 throw SqlException.unsupported("ADD COLUMN with DEFAULT (" + call.toSql()

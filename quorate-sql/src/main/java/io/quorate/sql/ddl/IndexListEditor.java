@@ -59,7 +59,10 @@ final class IndexListEditor {
             }
         }
         for (TableClause.RenameIndex rename : clauses.listAll(TableClause.RenameIndex.class)) {
-            editIndex(source, rename.name(), index -> index.withName(rename.newName()));
+            editIndex(
+                    source,
+                    rename.name(),
+                    index -> index.withName(rename.newName()).withImplicit(false));
         }
         Map<String, Boolean> visibilities = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
         clauses.listAll(TableClause.SetIndexVisibility.class)

@@ -66,7 +66,7 @@ final class RowEditor {
             case ColumnDefault.ConstantExpression expression -> expression.value();
             case ColumnDefault.Call call ->
                 Coercion.coerceIgnoringErrors(
-                        call.computeValue(context.getStartTime(), context.getTimeZone()),
+                        call.computeValue(context.getStartTime(), context.getTimeZone(), column.type()),
                         column,
                         context.getTimeZone(),
                         0,

@@ -18,6 +18,7 @@ import io.quorate.schema.value.Text;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -132,6 +133,21 @@ class AlterTableTest {
 
         assertThat(((EnumValue) new RowCodec(target).decodeRow(converted.toByteArray())[1]).index())
                 .isEqualTo(2);
+    }
+
+    @Test
+    void keepsRenamedIndexOfForeignKeyBesideLongerIndex() {
+        TableDefinition table = ORDERS.withIndexes(ORDERS.indexes().stream()
+                .map(index -> index.withImplicit(index.name().equals("by_customer")))
+                .toList());
+        for (String action :
+                List.of("RENAME INDEX by_customer TO renamed", "ADD KEY longer (customer_id, amount, state)")) {
+            table = DdlParser.parseAlterTable("ALTER TABLE orders " + action, "shop")
+                    .planChange(table, NOW, ZoneOffset.UTC)
+                    .target();
+        }
+
+        assertThat(table.indexes()).extracting(IndexDefinition::name).contains("renamed", "longer");
     }
 
     private static TableDefinition planTarget(String actions) {
