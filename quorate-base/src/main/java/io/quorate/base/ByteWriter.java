@@ -19,6 +19,11 @@ public final class ByteWriter {
             MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
     private static final int SHORT_COPY_BYTES = 2 * Long.BYTES;
 
+    /** A large array gets this much spare room, so that the trailer of a large value does not double it. */
+    private static final int SPARE_BYTES = 4096;
+
+    private static final int LARGE_ARRAY_BYTES = 1 << 20;
+
     private byte[] array;
     private int length;
 
@@ -43,6 +48,13 @@ public final class ByteWriter {
         length = 0;
     }
 
+    /** Frees an array of more than 1 MiB by copying the contents, which should be short. */
+    public void trimIfLarge() {
+        if (array.length > LARGE_ARRAY_BYTES) {
+            array = Arrays.copyOf(array, length + SPARE_BYTES);
+        }
+    }
+
     /** Discards the bytes from {@code newLength} on. */
     public void truncate(int newLength) {
         length = Objects.checkIndex(newLength, length + 1);
@@ -52,10 +64,15 @@ public final class ByteWriter {
     public int reserve(int count) {
         int offset = length;
         if (count > array.length - offset) {
-            array = Arrays.copyOf(array, Math.max(Math.addExact(offset, count), array.length * 2));
+            growArray(Math.addExact(offset, count));
         }
         length = offset + count;
         return offset;
+    }
+
+    private void growArray(int minLength) {
+        int spareBytes = minLength > LARGE_ARRAY_BYTES ? SPARE_BYTES : 0;
+        array = Arrays.copyOf(array, Math.max(minLength + spareBytes, Math.max(minLength, array.length * 2)));
     }
 
     public void writeByte(int value) {

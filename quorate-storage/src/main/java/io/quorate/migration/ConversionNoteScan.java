@@ -3,6 +3,7 @@ package io.quorate.migration;
 import static java.util.Objects.requireNonNull;
 
 import io.quorate.base.ErrorCode;
+import io.quorate.base.RowMemory;
 import io.quorate.base.SqlException;
 import io.quorate.migration.pacing.Pacer;
 import io.quorate.migration.pacing.Throttle;
@@ -12,9 +13,13 @@ import io.quorate.schema.ConversionVersion;
 import io.quorate.schema.codec.RowCodec;
 import io.quorate.schema.value.CoercionNotes;
 import io.quorate.schema.value.ColumnConversion;
-import io.quorate.store.Cursor;
+import io.quorate.store.KeyspaceView;
 import io.quorate.store.ReadView;
 import io.quorate.store.Store;
+import io.quorate.store.entry.EntryCursor;
+import io.quorate.store.entry.KeyRange;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,6 +35,7 @@ public final class ConversionNoteScan {
     private static final int MAX_NOTE_COUNT = 1024;
 
     private static final int ROWS_PER_VIEW = 65_536;
+    private static final int BYTES_PER_VIEW = 32 << 20;
 
     /** The first notes in row order, and the number of all. */
     public record Notes(List<SqlException> first, long count) {
@@ -116,17 +122,24 @@ public final class ConversionNoteScan {
 
     /** Returns the key of the next row, or null at the end of the table. */
     private byte @Nullable [] scanRows(ReadView view, byte @Nullable [] start) {
+        KeyspaceView rows = KeyspaceView.of(
+                view, view.getKeyspace(plan.source().primaryKey().keyspaceId()));
         try (Throttle.WorkMeter meter = throttle.startTask();
-                Cursor cursor = view.openCursor(plan.source().primaryKey().keyspaceId(), start, null, false)) {
-            for (int rowCount = 0; cursor.next(); rowCount++) {
-                if (rowCount == ROWS_PER_VIEW) {
-                    return cursor.getKey();
+                RowMemory.Scope _ = meter.openRowScope();
+                EntryCursor cursor = rows.openCursor(start == null ? KeyRange.ALL_KEYS : new KeyRange(start, null))) {
+            long byteCount = 0;
+            for (int rowCount = 0; cursor.advance(); rowCount++) {
+                if (rowCount == ROWS_PER_VIEW || byteCount >= BYTES_PER_VIEW) {
+                    return cursor.copyKey();
                 }
-                byte[] row = cursor.getValue();
-                meter.recordEntry(row.length);
-                checkRow(codec.decodeColumns(row, 0, row.length, selected));
+                byteCount += cursor.getValueLength();
+                meter.recordEntry(cursor.getValueLength());
+                checkRow(codec.decodeColumns(
+                        cursor.getArray(), cursor.getKeyLength(), cursor.getValueLength(), selected));
             }
             return null;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

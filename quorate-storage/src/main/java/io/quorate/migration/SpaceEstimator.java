@@ -1,7 +1,9 @@
 package io.quorate.migration;
 
 import io.quorate.base.ByteWriter;
+import io.quorate.base.RowMemory;
 import io.quorate.base.SqlException;
+import io.quorate.migration.pacing.BuildMemory;
 import io.quorate.schema.ConversionVersion;
 import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.KeyEffect;
@@ -85,9 +87,9 @@ final class SpaceEstimator {
     private void sampleRow(
             int keyBytes, byte[] row, double weight, RowConverter converter, IndexKeyEncoder keyEncoder) {
         ByteWriter converted = new ByteWriter();
-        try {
+        try (RowMemory.Scope _ = BuildMemory.openLimitScope()) {
             converter.convertRow(row, 0, row.length, converted);
-        } catch (SqlException conflict) {
+        } catch (SqlException | RowMemory.RefusedException _) {
             return;
         }
         sampledRowCount += weight;

@@ -1,5 +1,6 @@
 package io.quorate.store;
 
+import io.quorate.base.RowMemory;
 import io.quorate.store.entry.EntryCursor;
 import io.quorate.store.entry.KeyRange;
 import java.io.IOException;
@@ -46,6 +47,10 @@ public final class KeyspaceCursor extends EntryCursor {
         int valueOffset = Math.min(keyLength, array.length);
         int length = keyLength + iterator.copyValue(array, valueOffset);
         entry.reset();
+        if (length > array.length) {
+            RowMemory.reserveRow(length);
+            entry.trimIfLarge();
+        }
         entry.reserve(length);
         return length <= array.length;
     }

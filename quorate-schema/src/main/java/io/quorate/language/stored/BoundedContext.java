@@ -1,6 +1,7 @@
 package io.quorate.language.stored;
 
 import io.quorate.base.ErrorCode;
+import io.quorate.base.RowMemory;
 import io.quorate.base.SqlException;
 import io.quorate.language.expression.Evaluator;
 import io.quorate.language.runtime.ExecutionControl;
@@ -17,6 +18,8 @@ final class BoundedContext implements SessionlessContext {
     /** One evaluation may use three quarters of its private pool. */
     private static final long POOL_BYTES = 32L << 20;
 
+    /** The pool and the copies of a computed value take about as much as the copies of a row of that part of it. */
+    private static final int POOL_BYTES_PER_RESERVED_ROW_BYTE = 4;
     // A row may use the base and one unit for each byte of its operands, up to the maximum.
     private static final long BASE_WORK_UNITS = 5_000;
     private static final long MAX_WORK_UNITS = 200_000;
@@ -38,7 +41,7 @@ final class BoundedContext implements SessionlessContext {
                 new MemoryAdmission(MemoryAccount.createPool(poolBytes)),
                 new ExecutionControl(),
                 () -> false,
-                () -> {});
+                () -> RowMemory.reserveRow(POOL_BYTES / POOL_BYTES_PER_RESERVED_ROW_BYTE));
     }
 
     /** Returns a context for one evaluation. Its outcome there defines whether an evaluation is within the limits. */

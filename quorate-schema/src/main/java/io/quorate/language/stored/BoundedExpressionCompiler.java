@@ -1,6 +1,7 @@
 package io.quorate.language.stored;
 
 import io.quorate.base.ErrorCode;
+import io.quorate.base.RowMemory;
 import io.quorate.base.SqlException;
 import io.quorate.language.runtime.MemoryAccount;
 import io.quorate.language.runtime.StatementMemory;
@@ -11,6 +12,7 @@ import io.quorate.schema.RowExpressions;
 import io.quorate.schema.TableDefinition;
 import io.quorate.schema.value.Coercion;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates stored expressions for migrations, with the same outcome for a row on every node and thread. */
@@ -56,6 +58,9 @@ public final class BoundedExpressionCompiler implements ExpressionCompiler {
                 if (violation != null) {
                     throw violation;
                 }
+            } catch (RowMemory.RefusedException | CancellationException e) {
+                // As an error of the row, these would make the outcome differ among nodes.
+                throw e;
             } catch (RuntimeException e) {
                 // A defect in a function must stop the migration, and not the apply thread of every node.
                 throw e instanceof SqlException

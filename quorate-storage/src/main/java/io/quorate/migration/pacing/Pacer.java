@@ -63,6 +63,7 @@ public final class Pacer {
     private final BaselinePauses baselinePauses;
     private final IoBudget ioBudget;
     private final int workerCount;
+    private final BuildMemory memory;
     private double loadedBudget = MIN_BUDGET;
     /** The time without slow requests after which their share is back at {@link #TARGET_EXCESS}. */
     private double recoveryNanos;
@@ -92,6 +93,7 @@ public final class Pacer {
     Pacer(int workerCount, IoBudget ioBudget, InstantSource clock) {
         this.ioBudget = new SpacedWrites(ioBudget, () -> getWriteRate(System.nanoTime()), System::nanoTime);
         this.workerCount = workerCount;
+        memory = new BuildMemory(workerCount);
         baselinePauses = new BaselinePauses(clock);
     }
 
@@ -161,6 +163,10 @@ public final class Pacer {
     @Nullable
     String getThrottleReason() {
         return throttleReason;
+    }
+
+    BuildMemory getMemory() {
+        return memory;
     }
 
     /** Returns the disk credit of the node's builds. */

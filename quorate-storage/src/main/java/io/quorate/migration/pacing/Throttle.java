@@ -3,6 +3,7 @@ package io.quorate.migration.pacing;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.quorate.base.RowMemory;
 import io.quorate.platform.BackgroundScheduler;
 import io.quorate.platform.FileAccess;
 import io.quorate.platform.IoBudget;
@@ -56,6 +57,7 @@ public final class Throttle {
     private volatile IoBudget urgentIoBudget = IoBudget.UNLIMITED;
     private volatile FileAccess fileAccess = FileAccess.CACHED;
     private int runningTaskCount;
+    private BuildMemory.@Nullable Lease lastLease;
     /** The moving average of the processor time that a task uses in the worker process. */
     private long meanWorkerNanos;
 
@@ -230,6 +232,17 @@ public final class Throttle {
      * tasks soon instead of many late, and a restart loses little.
      */
     public WorkMeter startTask() {
+        WorkMeter meter = admitTask();
+        try {
+            meter.awaitMemory();
+            return meter;
+        } catch (CancellationException e) {
+            meter.close();
+            throw e;
+        }
+    }
+
+    private WorkMeter admitTask() {
         while (true) {
             synchronized (this) {
                 if (canStartTask()) {
@@ -240,11 +253,16 @@ public final class Throttle {
         }
     }
 
-    /** Returns whether {@link #startTask} would return at once. */
+    /** Returns the memory for the rows of work that is not a task, and so needs no slot. */
+    public BuildMemory.Lease createLease() {
+        return pacer.getMemory().createLease(this::checkNotCancelled);
+    }
+
+    /** Returns whether another task may start. At most one waits for memory, so the builds of a node take turns. */
     public synchronized boolean canStartTask() {
         checkNotCancelled();
         Controls controls = state.controls();
-        if (controls.paused() || isDiskSpaceLow) {
+        if (controls.paused() || isDiskSpaceLow || (lastLease != null && lastLease.isWaitingForSlot())) {
             return false;
         }
         if (controls.urgent()) {
@@ -261,13 +279,16 @@ public final class Throttle {
 
     /**
      * Starts a task for which {@link #canStartTask} has returned true. The worker process runs a task without a pause, so
-     * its expected time is charged now, which spaces out the starts.
+     * its expected time is charged now, which spaces out the starts. The task must begin with {@link WorkMeter#awaitMemory}.
      */
     public synchronized WorkMeter startAdmittedTask() {
         runningTaskCount++;
         long prepaidNanos = usesWorker() ? meanWorkerNanos : 0;
         chargeWorkerTime(prepaidNanos);
-        return new WorkMeter(prepaidNanos);
+        BuildMemory.Lease lease = createLease();
+        lease.requestSlot(isUrgent());
+        lastLease = lease;
+        return new WorkMeter(prepaidNanos, lease);
     }
 
     private synchronized void finishTask(long prepaidNanos, long workerNanos) {
@@ -292,15 +313,28 @@ public final class Throttle {
         private long yieldNanos = sliceStartNanos;
         private int uncheckedBytes;
         private final long prepaidNanos;
+        private final BuildMemory.Lease lease;
         private long workerNanos;
 
-        private WorkMeter(long prepaidNanos) {
+        private WorkMeter(long prepaidNanos, BuildMemory.Lease lease) {
+            this.lease = lease;
             this.prepaidNanos = prepaidNanos;
         }
 
         /** Records the processor time that the worker process has used for the task. */
         public void recordWorkerTime(long nanos) {
             workerNanos = nanos;
+        }
+
+        /** Blocks until the node has memory for the task's buffers, and then calls {@link #restartClock}. */
+        public void awaitMemory() {
+            lease.awaitSlot();
+            restartClock();
+        }
+
+        /** Charges the rows that the calling thread reads and converts to this task. */
+        public RowMemory.Scope openRowScope() {
+            return RowMemory.openScope(lease);
         }
 
         /** Starts a slice on the calling thread, which must do so first unless it has created the meter. */
@@ -330,6 +364,7 @@ public final class Throttle {
 
         @Override
         public void close() {
+            lease.close();
             finishTask(prepaidNanos, workerNanos);
         }
 

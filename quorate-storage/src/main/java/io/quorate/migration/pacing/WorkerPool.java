@@ -8,7 +8,9 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -30,11 +32,22 @@ public final class WorkerPool implements AutoCloseable {
         void run(E element) throws IOException;
     }
 
+    /** A node can have 64 builds that are ready or paused. */
+    private static final long IDLE_TIMEOUT_SECONDS = 30;
+
     private final ExecutorService executor;
     private final AtomicReference<@Nullable RuntimeException> failure = new AtomicReference<>();
 
     public WorkerPool(int threadCount) {
-        executor = Executors.newFixedThreadPool(threadCount, BackgroundScheduler::createWorker);
+        ThreadPoolExecutor threads = new ThreadPoolExecutor(
+                threadCount,
+                threadCount,
+                IDLE_TIMEOUT_SECONDS,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(),
+                BackgroundScheduler::createWorker);
+        threads.allowCoreThreadTimeOut(true);
+        executor = threads;
     }
 
     public <T> CompletableFuture<T> submit(Job<T> job) {

@@ -6,6 +6,7 @@ import io.quorate.base.Deadline;
 import io.quorate.migration.pacing.Throttle;
 import io.quorate.migration.shadow.ShadowLayout.Part;
 import io.quorate.migration.shadow.ShadowProgress.Phase;
+import io.quorate.migration.sort.IdleBuffers;
 import io.quorate.platform.Directories;
 import io.quorate.store.UpcomingKeyspaces;
 import java.io.IOException;
@@ -81,7 +82,10 @@ final class BuildPipeline {
                 scheduler.advanceVerification();
             }
             context.progress().startPhase(Phase.READY);
+            IdleBuffers.PROCESS.clear();
             stayReady(scheduler);
+        } finally {
+            IdleBuffers.PROCESS.clear();
         }
     }
 

@@ -329,6 +329,8 @@ final class Capture implements CaptureHook {
         overwriteDetector.checkChange(state, primaryKey, removed, added);
         recorder.recordChange(state, removed, added, batch);
         verifier.expectChange(removed, added);
+        oldEntries.releaseRow();
+        newEntries.releaseRow();
         verifier.checkWrites();
     }
 

@@ -1,6 +1,7 @@
 package io.quorate.migration.shadow;
 
 import io.quorate.base.ByteWriter;
+import io.quorate.base.RowMemory;
 import io.quorate.migration.shadow.ShadowLayout.Part;
 import io.quorate.store.Batch;
 import java.util.function.BiConsumer;
@@ -12,7 +13,7 @@ final class ChangeRecorder {
     private final ShadowKeyspaces keyspaces;
     private final BiConsumer<Suspect, Batch> suspectSink;
     private final ByteWriter deltaKey = new ByteWriter();
-    private final ByteWriter deltaValue = new ByteWriter();
+    private ByteWriter deltaValue = new ByteWriter();
 
     ChangeRecorder(ShadowLayout layout, ShadowKeyspaces keyspaces, BiConsumer<Suspect, Batch> suspectSink) {
         builtParts = layout.parts().stream().filter(part -> !part.isKept()).toArray(Part[]::new);
@@ -54,6 +55,9 @@ final class ChangeRecorder {
             DeltaSection.startValue(deltaValue);
             newEntries.appendValue(part.number(), deltaValue);
             putDeltaEntry(state, part, newEntries, batch);
+            if (deltaValue.length() > RowMemory.UNRESERVED_ROW_BYTES) {
+                deltaValue = new ByteWriter();
+            }
         }
         if (part.mayHaveDuplicates() && newEntries.isCovered(part.number(), state.checked())) {
             reportKey(Suspect.Kind.DUPLICATE, part, newEntries, batch);

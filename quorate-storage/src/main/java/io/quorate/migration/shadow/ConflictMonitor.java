@@ -2,6 +2,8 @@ package io.quorate.migration.shadow;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.quorate.base.RowMemory;
+import io.quorate.migration.pacing.BuildMemory;
 import io.quorate.store.ReadView;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -157,7 +159,9 @@ final class ConflictMonitor implements AutoCloseable {
 
     private List<SuspectQueue.Element> filterSuspects(List<SuspectQueue.Element> elements) {
         SuspectChecker checker = new SuspectChecker(context.layout(), context.keyspaces());
-        try (ReadView view = context.openReadView()) {
+        try (BuildMemory.Lease lease = environment.throttle().createLease();
+                RowMemory.Scope _ = RowMemory.openScope(lease);
+                ReadView view = context.openReadView()) {
             return elements.stream()
                     .filter(element -> checker.mayHold(element.suspect(), view))
                     .toList();

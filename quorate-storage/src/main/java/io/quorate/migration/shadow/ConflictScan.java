@@ -3,12 +3,14 @@ package io.quorate.migration.shadow;
 import io.quorate.base.ByteReader;
 import io.quorate.base.ByteWriter;
 import io.quorate.base.ErrorCode;
+import io.quorate.base.RowMemory;
 import io.quorate.base.SqlException;
 import io.quorate.migration.pacing.Pacer;
 import io.quorate.migration.pacing.Throttle;
 import io.quorate.migration.pacing.Throttle.WorkMeter;
 import io.quorate.migration.pacing.WorkerPool;
 import io.quorate.migration.shadow.ShadowLayout.Part;
+import io.quorate.migration.sort.IdleBuffers;
 import io.quorate.migration.sort.RunMerger;
 import io.quorate.migration.sort.SortBuffer;
 import io.quorate.migration.sort.SortedRun;
@@ -127,6 +129,8 @@ public final class ConflictScan implements AutoCloseable {
             return Optional.of(List.copyOf(conflicts));
         } catch (CancellationException e) {
             return Optional.empty();
+        } catch (RowMemory.RefusedException e) {
+            throw new SqlException(ErrorCode.OUT_OF_RESOURCES, String.valueOf(e.getMessage()), e);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -140,6 +144,7 @@ public final class ConflictScan implements AutoCloseable {
     /** Deletes the temporary directory. */
     @Override
     public void close() {
+        IdleBuffers.PROCESS.clear();
         Directories.deleteRecursively(directory);
     }
 
@@ -208,16 +213,17 @@ public final class ConflictScan implements AutoCloseable {
 
     private void scanRange(KeyRange range) throws IOException {
         RowEntries entries = new RowEntries(layout);
-        List<SortBuffer> buffers =
-                uniqueKeys.stream().map(_ -> new SortBuffer()).toList();
+
         ShadowPlan plan = layout.plan();
         RowConverter changeFinder =
                 new RowConverter(plan.source(), plan.target(), plan.zone(), plan.conversionVersion(), changeListener);
         ByteWriter entry = new ByteWriter();
         long bufferedBytes = 0;
         try (WorkMeter meter = throttle.startTask();
+                RowMemory.Scope _ = meter.openRowScope();
                 ReadView view = store.openReadView();
                 EntryCursor cursor = KeyspaceView.of(view, getSource(view)).openCursor(range)) {
+            SortBuffer[] buffers = IdleBuffers.PROCESS.acquireSortBuffers(this, uniqueKeys.size());
             while (!isLimitReached && cursor.advance()) {
                 meter.recordEntry(cursor.getValueLength());
                 scannedRowCount.increment();
@@ -227,6 +233,7 @@ public final class ConflictScan implements AutoCloseable {
                     continue;
                 }
                 entry.reset();
+                entry.trimIfLarge();
                 changeFinder.convertRow(cursor.getArray(), cursor.getKeyLength(), cursor.getValueLength(), entry);
                 bufferedBytes += bufferUniqueKeys(entries, cursor, entry, buffers);
                 if (bufferedBytes >= limits.sortBufferBytes()) {
@@ -239,25 +246,25 @@ public final class ConflictScan implements AutoCloseable {
     }
 
     /** Returns the bytes that the row adds to {@code buffers}. */
-    private int bufferUniqueKeys(RowEntries entries, EntryCursor row, ByteWriter entry, List<SortBuffer> buffers) {
+    private int bufferUniqueKeys(RowEntries entries, EntryCursor row, ByteWriter entry, SortBuffer[] buffers) {
         int addedBytes = 0;
-        for (int i = 0; i < buffers.size(); i++) {
+        for (int i = 0; i < buffers.length; i++) {
             byte[] prefix = entries.copyUniquePrefix(uniqueKeys.get(i).part().number());
             if (prefix != null) {
                 entry.reset();
                 entry.writeBytes(prefix);
                 entry.writeBytes(row.getArray(), 0, row.getKeyLength());
-                buffers.get(i).addEntry(entry.array(), 0, prefix.length, row.getKeyLength());
+                buffers[i].addEntry(entry.array(), 0, prefix.length, row.getKeyLength());
                 addedBytes += entry.length() + SortBuffer.ENTRY_OVERHEAD_BYTES;
             }
         }
         return addedBytes;
     }
 
-    private void writeRuns(List<SortBuffer> buffers, WorkMeter meter) throws IOException {
-        for (int i = 0; i < buffers.size(); i++) {
-            if (!buffers.get(i).isEmpty()) {
-                uniqueKeys.get(i).runs().add(buffers.get(i).writeRun(createRunPath(), meter));
+    private void writeRuns(SortBuffer[] buffers, WorkMeter meter) throws IOException {
+        for (int i = 0; i < buffers.length; i++) {
+            if (!buffers[i].isEmpty()) {
+                uniqueKeys.get(i).runs().add(buffers[i].writeRun(createRunPath(), meter));
             }
         }
     }
@@ -267,6 +274,7 @@ public final class ConflictScan implements AutoCloseable {
         // The source key of an earlier entry with the current unique key, preferably of a row that still has it.
         ByteWriter holder = new ByteWriter();
         try (WorkMeter meter = throttle.startTask();
+                RowMemory.Scope _ = meter.openRowScope();
                 EntryCursor cursor = partition.cursorFactory().get()) {
             while (!isLimitReached && cursor.advance()) {
                 meter.recordEntry(cursor.getKeyLength());

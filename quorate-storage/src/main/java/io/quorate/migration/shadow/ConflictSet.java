@@ -167,6 +167,12 @@ final class ConflictSet {
 
     /** A vacated key is never a conflict: the entries of its other owners are restored instead. */
     private @Nullable Conflict checkSuspect(Suspect suspect, BuildState state, ReadView view, Batch batch) {
+        Conflict conflict = findConflict(suspect, state, view, batch);
+        checker.releaseRow();
+        return conflict;
+    }
+
+    private @Nullable Conflict findConflict(Suspect suspect, BuildState state, ReadView view, Batch batch) {
         return switch (suspect.kind()) {
             case UNFIT -> checker.checkRow(suspect.key(), view);
             case DUPLICATE -> checker.checkUniqueness(suspect, state.getDirectFrontier(suspect.partNumber()), view);

@@ -1,7 +1,9 @@
 package io.quorate.migration.shadow;
 
 import io.quorate.base.ByteWriter;
+import io.quorate.base.RowMemory;
 import io.quorate.base.SqlException;
+import io.quorate.migration.pacing.BuildMemory;
 import io.quorate.migration.shadow.ShadowLayout.Kind;
 import io.quorate.migration.shadow.ShadowLayout.Part;
 import io.quorate.schema.codec.IndexKeyEncoder;
@@ -20,12 +22,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class RowEntries {
     private final Part[] parts;
-    private final @Nullable RowConverter converter;
+    private final ShadowPlan plan;
     private final boolean rewritesRows;
-    private final IndexKeyEncoder encoder;
-    private final ByteWriter convertedRow = new ByteWriter();
+    private @Nullable RowConverter converter;
+    private IndexKeyEncoder encoder;
+    private ByteWriter convertedRow;
+    private boolean hasLargeRow;
     /** The key and value of part {@code n} occupy {@code offsets[n]} to {@code offsets[n + 1]}. */
-    private final ByteWriter entries = new ByteWriter();
+    private ByteWriter entries;
 
     private final int[] offsets;
     private final int[] keyLengths;
@@ -33,14 +37,28 @@ final class RowEntries {
 
     RowEntries(ShadowLayout layout) {
 
-        ShadowPlan plan = layout.plan();
+        plan = layout.plan();
         parts = layout.parts().toArray(Part[]::new);
         rewritesRows = layout.rewritesRows();
-        converter = rewritesRows || plan.validatesRows() ? plan.createConverter() : null;
-        encoder = new IndexKeyEncoder(plan.target());
+        createBuffers();
         offsets = new int[parts.length + 1];
         keyLengths = new int[parts.length];
         uniquePrefixLengths = new int[parts.length];
+    }
+
+    private void createBuffers() {
+        converter = rewritesRows || plan.validatesRows() ? plan.createConverter() : null;
+        encoder = new IndexKeyEncoder(plan.target());
+        convertedRow = new ByteWriter();
+        entries = new ByteWriter();
+        hasLargeRow = false;
+    }
+
+    /** Ends the use of the current row. An instance that lasts as long as its build must not retain a large one. */
+    void releaseRow() {
+        if (hasLargeRow) {
+            createBuffers();
+        }
     }
 
     /** Converts the current row of {@code source}. Returns null, or the reason why the row does not fit. */
@@ -52,24 +70,32 @@ final class RowEntries {
 
     @Nullable
     SqlException convertRow(byte[] sourceKey, byte[] row) {
-        return convertRow(sourceKey, sourceKey.length, row, 0, row.length);
+        try (RowMemory.Scope _ = BuildMemory.openLimitScope()) {
+            RowMemory.reserveRow(row.length);
+            SqlException error = convertRow(sourceKey, sourceKey.length, row, 0, row.length);
+            hasLargeRow |= Math.max(row.length, convertedRow.array().length / 2) > RowMemory.UNRESERVED_ROW_BYTES;
+            return error;
+        }
     }
 
     private @Nullable SqlException convertRow(
             byte[] sourceKey, int sourceKeyLength, byte[] row, int rowOffset, int rowLength) {
         if (converter != null) {
             convertedRow.reset();
+            convertedRow.trimIfLarge();
             try {
                 converter.convertRow(row, rowOffset, rowLength, convertedRow, encoder);
             } catch (SqlException e) {
                 return e;
             }
+            RowMemory.reserveRow(convertedRow.length());
         }
         if (!rewritesRows && parts.length > 0) {
             // Apply derives the keys from the stored row after the cut-over.
             encoder.setRow(row, rowOffset, rowLength);
         }
         entries.reset();
+        entries.trimIfLarge();
         for (int number = 0; number < parts.length; number++) {
             appendEntry(parts[number], sourceKey, sourceKeyLength);
             offsets[number + 1] = entries.length();

@@ -9,12 +9,18 @@ import io.quorate.schema.codec.IndexKeyEncoder;
 import io.quorate.schema.codec.KeyCodec;
 import io.quorate.schema.codec.RowDescriptions;
 import io.quorate.store.Cursor;
+import io.quorate.store.KeyspaceView;
 import io.quorate.store.ReadView;
+import io.quorate.store.entry.EntryCursor;
+import io.quorate.store.entry.KeyRange;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
 
 /** Decides whether a {@link Suspect} is a conflict in a read view. Not thread-safe. */
 final class SuspectChecker {
@@ -66,12 +72,29 @@ final class SuspectChecker {
 
     @Nullable
     Conflict checkRow(byte[] sourceKey, ReadView view) {
-        byte[] row = view.get(keyspaces.source(), sourceKey);
+        byte[] row = readRow(sourceKey, view);
         if (row == null) {
             return null;
         }
         SqlException error = entries.convertRow(sourceKey, row);
         return error == null ? null : Conflict.forUnfitRow(layout.plan(), row, error);
+    }
+
+    /** Unlike a lookup, a cursor reserves the memory for the row before it reads it. */
+    private byte @Nullable [] readRow(byte[] sourceKey, ReadView view) {
+        try (EntryCursor cursor = KeyspaceView.of(view, keyspaces.source())
+                .openCursor(new KeyRange(sourceKey, KeyRange.getSuccessor(sourceKey)))) {
+            return cursor.advance() ? cursor.copyValue() : null;
+        } catch (IOException e) {
+            throw e.getCause() instanceof RocksDBException cause
+                    ? keyspaces.source().recordReadFailure(cause)
+                    : new UncheckedIOException(e);
+        }
+    }
+
+    /** See {@link RowEntries#releaseRow}. */
+    void releaseRow() {
+        entries.releaseRow();
     }
 
     /** Considers only the entries within {@code direct}, because the others can be outdated. */

@@ -2,6 +2,7 @@ package io.quorate.migration.shadow;
 
 import io.quorate.migration.pacing.Throttle.WorkMeter;
 import io.quorate.migration.shadow.ShadowLayout.Part;
+import io.quorate.migration.sort.RunReader;
 import io.quorate.migration.sort.SortBuffer;
 import io.quorate.migration.sort.SortedRun;
 import io.quorate.store.bulk.RangeInput;
@@ -91,10 +92,7 @@ final class TaskExecution {
                 }
             }
             case RESCAN -> digestRows();
-            case LOAD -> {
-                job.discardSortBuffers();
-                writeFiles(this::copyEntries);
-            }
+            case LOAD -> writeFiles(this::copyEntries);
             case READ_BACK -> digestEntries(parts.get(task.partNumber()));
             case RESET_VERIFICATION, IMPORT_PARTS, IMPORT_VERIFICATION ->
                 throw new IllegalArgumentException("a task of kind=" + task.kind() + " has no work");
@@ -122,7 +120,7 @@ final class TaskExecution {
                 ? new ArrayList<>(List.of(store.openIterator()))
                 : entries.openCursors(range, job.getFileAccess());
         if (!input.runs().isEmpty()) {
-            cursors.add(job.getRunReader().openRuns(input.runs(), range));
+            cursors.add(RunReader.openRuns(input.runs(), range));
         }
         return new LiveEntryCursor(cursors);
     }

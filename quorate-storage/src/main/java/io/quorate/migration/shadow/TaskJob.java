@@ -3,7 +3,7 @@ package io.quorate.migration.shadow;
 import io.quorate.base.ByteReader;
 import io.quorate.base.ByteWriter;
 import io.quorate.migration.pacing.Throttle.WorkMeter;
-import io.quorate.migration.sort.RunReader;
+import io.quorate.migration.sort.IdleBuffers;
 import io.quorate.migration.sort.SortBuffer;
 import io.quorate.migration.sort.SortedRun;
 import io.quorate.platform.FileAccess;
@@ -14,9 +14,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.ZoneId;
 import java.util.Arrays;
-import java.util.Objects;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Runs the tasks of one build as functions of their {@link TaskInput}, in any process. Thread-safe. */
@@ -24,11 +21,12 @@ final class TaskJob {
     /** The {@link BuildLimits} that a task uses. */
     record Limits(long maxFileBytes, long sortBufferBytes, int maxTaskSuspects) {}
 
+    /** Only a large row, whose memory is not reserved beyond its task, grows the buffers by more. */
+    private static final int MAX_REUSED_CAPACITY_FACTOR = 3;
+
     private final ShadowLayout layout;
     private final Limits limits;
     private final FileAccess fileAccess;
-    private final RunReader runReader = new RunReader();
-    private final Queue<SortBuffer[]> idleBuffers = new ConcurrentLinkedQueue<>();
 
     /** The most that the buffers of a finished scan have taken, or 0. */
     private final AtomicLong maxSortBytes = new AtomicLong();
@@ -100,22 +98,19 @@ final class TaskJob {
         return fileAccess;
     }
 
-    RunReader getRunReader() {
-        return runReader;
-    }
-
     /** Returns an empty buffer for each part. */
     SortBuffer[] acquireSortBuffers() {
-        return Objects.requireNonNullElseGet(
-                idleBuffers.poll(),
-                () -> layout.parts().stream().map(_ -> new SortBuffer()).toArray(SortBuffer[]::new));
+        return IdleBuffers.PROCESS.acquireSortBuffers(this, layout.parts().size());
     }
 
     /** {@code buffers} must be empty. */
     void releaseSortBuffers(SortBuffer[] buffers) {
-        maxSortBytes.accumulateAndGet(
-                Arrays.stream(buffers).mapToLong(SortBuffer::getCapacityBytes).sum(), Math::max);
-        idleBuffers.add(buffers);
+        long capacityBytes =
+                Arrays.stream(buffers).mapToLong(SortBuffer::getCapacityBytes).sum();
+        maxSortBytes.accumulateAndGet(capacityBytes, Math::max);
+        if (capacityBytes <= MAX_REUSED_CAPACITY_FACTOR * limits.sortBufferBytes()) {
+            IdleBuffers.PROCESS.releaseSortBuffers(this, buffers);
+        }
     }
 
     /** Returns the heap that the buffers of a task are expected to take. The first scans assume the worst case. */
@@ -125,10 +120,5 @@ final class TaskJob {
         }
         long measuredBytes = maxSortBytes.get();
         return measuredBytes > 0 ? measuredBytes : 2 * limits.sortBufferBytes();
-    }
-
-    /** Leaves their memory to the merges, which follow the scan. */
-    void discardSortBuffers() {
-        idleBuffers.clear();
     }
 }

@@ -2,6 +2,7 @@ package io.quorate.migration.shadow;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.quorate.base.RowMemory;
 import io.quorate.migration.pacing.RowLimits;
 import io.quorate.migration.pacing.Throttle.WorkMeter;
 import io.quorate.platform.Directories;
@@ -203,8 +204,10 @@ final class TaskScheduler {
         WorkMeter meter = environment.throttle().startAdmittedTask();
         double rowsPerEntry = getRowsPerEntry(task);
         CompletableFuture<TaskResult> result = context.workers().submit(() -> {
-            meter.restartClock();
-            try (PreparedTask prepared = pass.prepareTask(new PreparedTask.Source(context, task, view, rowsPerEntry))) {
+            meter.awaitMemory();
+            try (RowMemory.Scope _ = meter.openRowScope();
+                    PreparedTask prepared =
+                            pass.prepareTask(new PreparedTask.Source(context, task, view, rowsPerEntry))) {
                 if (!prepared.getInput().needsStore()) {
                     view.close();
                 }

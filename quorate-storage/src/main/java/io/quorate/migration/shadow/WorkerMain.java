@@ -1,6 +1,8 @@
 package io.quorate.migration.shadow;
 
+import io.quorate.base.RowMemory;
 import io.quorate.migration.pacing.Throttle.WorkMeter;
+import io.quorate.migration.sort.IdleBuffers;
 import io.quorate.migration.worker.WorkerJob;
 import io.quorate.migration.worker.WorkerServer;
 import java.io.IOException;
@@ -37,16 +39,31 @@ public final class WorkerMain {
     private byte[] runTask(TaskJob job, byte[] encodedInput, Path outputDirectory, WorkMeter meter) throws IOException {
         TaskInput input = TaskInput.decode(encodedInput);
         if (!input.runs().isEmpty()) {
-            job.discardSortBuffers();
+            IdleBuffers.PROCESS.discardSortBuffers();
         }
         // The input is held both encoded and decoded.
         long taskBytes = TASK_OVERHEAD_BYTES + 2L * encodedInput.length + job.estimateBufferBytes(input);
         int taskKib = Math.clamp(taskBytes / 1024, 1, taskHeapKib);
         freeKib.acquireUninterruptibly(taskKib);
-        try {
+        RowAccount rows = new RowAccount();
+        try (RowMemory.Scope _ = RowMemory.openScope(rows)) {
             return job.runTask(input, outputDirectory, meter).encode();
         } finally {
-            freeKib.release(taskKib);
+            freeKib.release(taskKib + rows.reservedKib);
+        }
+    }
+
+    /** Never waits, because the node runs a task that fails here. */
+    private final class RowAccount implements RowMemory.Account {
+        private int reservedKib;
+
+        @Override
+        public void reserveRow(long rowBytes) {
+            int addedKib = Math.clamp(RowMemory.COPY_COUNT * rowBytes / 1024 - reservedKib, 0, Integer.MAX_VALUE);
+            if (!freeKib.tryAcquire(addedKib)) {
+                throw new RowMemory.RefusedException("the worker has no memory for a row: row_bytes=" + rowBytes);
+            }
+            reservedKib += addedKib;
         }
     }
 }

@@ -10,6 +10,8 @@ import java.util.zip.CRC32C;
 /** Reads and writes checksummed frames: payload length, CRC32C of length and payload, payload. */
 public final class Frames {
     public static final int HEADER_BYTES = 2 * Integer.BYTES;
+    /** The JDK keeps a native buffer of the size of its largest read for each thread. */
+    private static final int MAX_READ_BYTES = 256 << 10;
 
     /** A frame is truncated or does not match its checksum. */
     public static final class DamagedFrameException extends IOException {
@@ -58,7 +60,9 @@ public final class Frames {
     }
 
     private static void readFully(FileChannel channel, long framePosition, ByteBuffer buffer) throws IOException {
-        while (buffer.hasRemaining()) {
+        int end = buffer.limit();
+        while (buffer.position() < end) {
+            buffer.limit(Math.min(end, buffer.position() + MAX_READ_BYTES));
             if (channel.read(buffer, framePosition + buffer.position()) < 0) {
                 throw new DamagedFrameException("truncated frame", framePosition);
             }

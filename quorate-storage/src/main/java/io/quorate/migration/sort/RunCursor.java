@@ -12,7 +12,7 @@ import java.util.Arrays;
 final class RunCursor extends EntryCursor {
     private final SortedRun run;
     private final KeyRange range;
-    private final FramePool framePool;
+
     private final ByteWriter frame;
     private ByteReader payload = new ByteReader(new byte[0]);
     private boolean started;
@@ -22,11 +22,11 @@ final class RunCursor extends EntryCursor {
     /** Every key in a frame that ends at or before this position is below the end of the range. */
     private long uncheckedEndPosition;
 
-    RunCursor(SortedRun run, KeyRange range, FramePool framePool) {
+    RunCursor(SortedRun run, KeyRange range) {
         this.run = run;
         this.range = range;
-        this.framePool = framePool;
-        frame = framePool.acquireBuffer(run);
+
+        frame = IdleBuffers.PROCESS.acquireFrameBuffer(run);
     }
 
     @Override
@@ -39,7 +39,7 @@ final class RunCursor extends EntryCursor {
     public void close() {
         if (!closed) {
             closed = true;
-            framePool.releaseBuffer(frame);
+            IdleBuffers.PROCESS.releaseFrameBuffer(frame);
         }
     }
 

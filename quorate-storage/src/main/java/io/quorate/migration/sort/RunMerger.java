@@ -2,6 +2,7 @@ package io.quorate.migration.sort;
 
 import io.quorate.base.ByteReader;
 import io.quorate.base.ByteWriter;
+import io.quorate.base.RowMemory;
 import io.quorate.migration.pacing.Throttle;
 import io.quorate.migration.pacing.Throttle.WorkMeter;
 import io.quorate.migration.pacing.WorkerPool;
@@ -55,7 +56,6 @@ public final class RunMerger {
     private final Throttle throttle;
     private final WorkerPool workers;
     private final StepRunner steps;
-    private final RunReader runReader = new RunReader();
 
     /** Intermediate runs are written to {@code directory}. */
     public RunMerger(Path directory, Throttle throttle, WorkerPool workers, StepRunner steps) {
@@ -78,7 +78,7 @@ public final class RunMerger {
                     (number, range) -> job.run(new Partition(
                             section.name() + "-" + number,
                             section.fraction() / section.ranges().size(),
-                            () -> runReader.openRuns(section.runs(), range))));
+                            () -> RunReader.openRuns(section.runs(), range))));
             if (section.isIntermediate()) {
                 workers.awaitAll(sectionResults);
             }
@@ -137,7 +137,8 @@ public final class RunMerger {
 
     private List<SortedRun> combineRuns(List<SortedRun> runs, KeyRange range, Path outputPath) throws IOException {
         try (WorkMeter meter = throttle.startTask();
-                EntryCursor entries = runReader.openRuns(runs, range)) {
+                RowMemory.Scope _ = meter.openRowScope();
+                EntryCursor entries = RunReader.openRuns(runs, range)) {
             if (!entries.advance()) {
                 return List.of();
             }

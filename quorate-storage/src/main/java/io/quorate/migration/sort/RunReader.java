@@ -5,13 +5,14 @@ import io.quorate.store.entry.KeyRange;
 import io.quorate.store.entry.MergingCursor;
 import java.util.List;
 
-/** Opens cursors over sorted runs, and reuses their buffers. Thread-safe. */
+/** Opens cursors over sorted runs. */
 public final class RunReader {
-    private final FramePool framePool = new FramePool();
+    private RunReader() {}
 
     /** Returns the merged entries of {@code runs} in {@code range}. */
-    public EntryCursor openRuns(List<SortedRun> runs, KeyRange range) {
+    public static EntryCursor openRuns(List<SortedRun> runs, KeyRange range) {
+        IdleBuffers.PROCESS.discardSortBuffers();
         return new MergingCursor(
-                runs.stream().map(run -> new RunCursor(run, range, framePool)).toList(), range);
+                runs.stream().map(run -> new RunCursor(run, range)).toList(), range);
     }
 }

@@ -20,6 +20,7 @@ import org.rocksdb.ReadTier;
  */
 public final class RangeSplitter {
     private static final int MAX_DEPTH = 96;
+    private static final byte[] NO_BYTES = {};
 
     /** Enough to bisect an integer key. Longer keys need a seek to skip their common prefix. */
     private static final int ESTIMATES_PER_SEEK = 64;
@@ -82,7 +83,7 @@ public final class RangeSplitter {
                 return Optional.of(start);
             }
             start = iterator.getKey();
-            byteCount += start.length + iterator.getValue().length;
+            byteCount += start.length + iterator.copyValue(NO_BYTES, 0);
             iterator.moveToPrevious();
         }
         return Optional.empty();

@@ -2,6 +2,7 @@ package io.quorate.store.entry;
 
 import io.quorate.base.ByteReader;
 import io.quorate.base.ByteWriter;
+import io.quorate.base.RowMemory;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,7 @@ public final class EncodedCursor extends EntryCursor {
         tombstone = reader.readBoolean();
         keyLength = reader.readVarInt();
         int length = reader.readVarInt();
+        RowMemory.reserveRow(length);
         entry.reset();
         entry.writeBytes(reader.array(), reader.skip(length), length);
         return true;

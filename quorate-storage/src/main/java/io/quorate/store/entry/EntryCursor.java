@@ -13,9 +13,14 @@ public abstract class EntryCursor implements Closeable {
 
     protected int keyLength;
     protected boolean tombstone;
+    /** Whether {@code entry} lacks its value until {@link #loadValue}. Only for the input of a {@link LiveEntryCursor}. */
+    protected boolean isValueOmitted;
 
     /** Moves to the next entry, and returns false if there is none. */
     public abstract boolean advance() throws IOException;
+
+    /** Appends the omitted value to {@code entry}. */
+    protected void loadValue() throws IOException {}
 
     /** Returns the key, at offset 0, followed by the value. The array is valid until the next {@link #advance()}. */
     public final byte[] getArray() {

@@ -47,7 +47,7 @@ public final class LiveEntryCursor extends EntryCursor {
         Source first = sources[0];
         boolean hasEntry = advanceSource(first);
         if (hasEntry && !first.cursor.tombstone && (sourceCount == 1 || first.compareKey(sources[1]) < 0)) {
-            shareEntry(first.cursor);
+            selectEntry(first.cursor);
             return true;
         }
         restoreOrder(0, hasEntry);
@@ -76,13 +76,20 @@ public final class LiveEntryCursor extends EntryCursor {
         while (sourceCount > 0) {
             boolean hasOlderVersion = sourceCount > 1 && sources[0].compareKey(sources[1]) == 0;
             if (!hasOlderVersion && !sources[0].cursor.tombstone) {
-                shareEntry(sources[0].cursor);
+                selectEntry(sources[0].cursor);
                 return true;
             }
             int skippedIndex = hasOlderVersion ? 1 : 0;
             restoreOrder(skippedIndex, advanceSource(sources[skippedIndex]));
         }
         return false;
+    }
+
+    private void selectEntry(EntryCursor source) throws IOException {
+        if (source.isValueOmitted) {
+            source.loadValue();
+        }
+        shareEntry(source);
     }
 
     private static boolean advanceSource(Source source) throws IOException {

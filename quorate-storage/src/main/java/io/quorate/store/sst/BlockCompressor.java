@@ -19,8 +19,14 @@ final class BlockCompressor {
             blocksToSkip--;
             return SstFormat.COMPRESSION_NONE;
         }
-        int length = buffer.length() - blockStart;
+        int compressionType = replaceBlock(buffer, blockStart);
         compressed.reset();
+        compressed.trimIfLarge();
+        return compressionType;
+    }
+
+    private int replaceBlock(ByteWriter buffer, int blockStart) {
+        int length = buffer.length() - blockStart;
         compressed.reserve(LZ4.maxCompressedLength(length));
         int compressedLength = LZ4.compress(buffer.array(), blockStart, length, compressed.array(), 0);
         if (compressedLength > length - length / 3) {

@@ -4,6 +4,7 @@ import static io.quorate.store.sst.SstFormat.readFixedInt;
 
 import io.quorate.base.ByteReader;
 import io.quorate.base.ByteWriter;
+import io.quorate.base.RowMemory;
 import io.quorate.store.sst.SstFormat.BlockHandle;
 import java.nio.file.Path;
 
@@ -39,8 +40,10 @@ record BlockDecoder(Path path, int checksumSalt) {
     }
 
     private static ByteReader decompressBlock(ByteReader block, ByteWriter buffer) {
+        int expectedLength = block.readVarInt();
+        RowMemory.reserveRow(expectedLength);
         buffer.reset();
-        buffer.reserve(block.readVarInt());
+        buffer.reserve(expectedLength);
         int length = SstFormat.LZ4
                 .safeDecompressor()
                 .decompress(block.array(), block.position(), block.remaining(), buffer.array(), 0);

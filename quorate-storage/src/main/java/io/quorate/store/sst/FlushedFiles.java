@@ -51,16 +51,18 @@ public final class FlushedFiles {
 
     /**
      * Opens a cursor for each of {@code levels}, which ignores the writes after {@code maxSequence} and yields tombstones.
+     * Only a {@link LiveEntryCursor} can read their values.
      * If a compaction has replaced one of the files, this method can throw {@link java.nio.file.NoSuchFileException},
      * and a cursor {@link TableFileException}.
      */
     public static List<EntryCursor> openLevels(
             List<List<FileReference>> levels, KeyRange range, long maxSequence, FileAccess access) throws IOException {
         List<EntryCursor> cursors = new ArrayList<>();
+        LargeBlock.Cache largeBlockCache = new LargeBlock.Cache();
         try {
             for (List<FileReference> level : levels) {
                 List<SstFile> files = new ArrayList<>();
-                cursors.add(new LevelCursor(files, range, maxSequence));
+                cursors.add(new LevelCursor(files, range, maxSequence, largeBlockCache));
                 for (FileReference file : level) {
                     files.add(new SstFile(file.path(), file.size(), access));
                 }

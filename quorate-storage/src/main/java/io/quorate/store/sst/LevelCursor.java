@@ -1,6 +1,7 @@
 package io.quorate.store.sst;
 
 import static io.quorate.store.sst.SstFormat.KEY_TRAILER_BYTES;
+import static java.util.Objects.requireNonNull;
 
 import io.quorate.base.ByteReader;
 import io.quorate.store.entry.EntryCursor;
@@ -12,6 +13,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the newest version or tombstone of each key, up to a sequence number, in a key range of consecutive table files. */
 final class LevelCursor extends EntryCursor {
@@ -22,6 +24,8 @@ final class LevelCursor extends EntryCursor {
     private final KeyRange range;
     private final long maxSequence;
 
+    private final LargeBlock.Cache largeBlockCache;
+    private @Nullable LargeBlock largeBlock;
     private int fileIndex = -1;
     private List<BlockHandle> blocks = List.of();
     private int nextBlockIndex;
@@ -33,7 +37,8 @@ final class LevelCursor extends EntryCursor {
     private boolean hasVisibleVersion;
 
     /** Takes ownership of {@code files}. */
-    LevelCursor(List<SstFile> files, KeyRange range, long maxSequence) {
+    LevelCursor(List<SstFile> files, KeyRange range, long maxSequence, LargeBlock.Cache largeBlockCache) {
+        this.largeBlockCache = largeBlockCache;
         this.maxSequence = maxSequence;
         this.files = files;
         this.range = range;
@@ -46,7 +51,15 @@ final class LevelCursor extends EntryCursor {
                 return false;
             }
         } while (!readEntry() || (isBoundaryBlock && !range.containsKey(entry.array(), keyLength)));
+        if (largeBlock != null) {
+            isValueOmitted = largeBlock.omitsValue(block.position());
+        }
         return true;
+    }
+
+    @Override
+    protected void loadValue() throws IOException {
+        requireNonNull(largeBlock).appendValue(block.position(), entry);
     }
 
     @Override
@@ -109,15 +122,30 @@ final class LevelCursor extends EntryCursor {
     }
 
     private boolean readNextBlock() throws IOException {
+        if (largeBlock != null) {
+            largeBlock = null;
+            isValueOmitted = false;
+            entry.truncate(keyLength);
+            entry.trimIfLarge();
+        }
         while (nextBlockIndex == blocks.size()) {
             if (fileIndex == files.size() - 1) {
                 return false;
+            }
+            if (fileIndex >= 0) {
+                files.get(fileIndex).detachBuffers();
             }
             blocks = SstIndex.findDataBlocks(files.get(++fileIndex), range);
             nextBlockIndex = 0;
         }
         isBoundaryBlock = nextBlockIndex == 0 || nextBlockIndex == blocks.size() - 1;
-        block = files.get(fileIndex).readEntries(blocks.get(nextBlockIndex++), blocks.getLast());
+        SstFile file = files.get(fileIndex);
+        BlockHandle handle = blocks.get(nextBlockIndex++);
+        block = file.readEntries(handle, blocks.getLast());
+        if (block.remaining() >= LargeBlock.MIN_BYTES) {
+            largeBlock = new LargeBlock(file, handle, block, largeBlockCache);
+            block = largeBlock.readEntries();
+        }
         return true;
     }
 }

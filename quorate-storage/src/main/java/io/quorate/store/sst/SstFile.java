@@ -7,6 +7,7 @@ import static io.quorate.store.sst.SstFormat.readFixedInt;
 
 import io.quorate.base.ByteReader;
 import io.quorate.base.ByteWriter;
+import io.quorate.base.RowMemory;
 import io.quorate.platform.AlignedBuffers;
 import io.quorate.platform.FileAccess;
 import io.quorate.store.sst.SstFormat.BlockHandle;
@@ -38,7 +39,7 @@ final class SstFile implements Closeable {
     private final FileAccess access;
     private final FileChannel channel;
     private ByteBuffer window = ByteBuffer.allocate(0);
-    private final ByteWriter decompressed = new ByteWriter(0);
+    private ByteWriter decompressed = new ByteWriter(0);
     private long windowOffset;
     private BlockDecoder decoder;
 
@@ -101,11 +102,18 @@ final class SstFile implements Closeable {
             throw createError("block with offset=%d, length=%d exceeds file size=%d"
                     .formatted(handle.offset(), handle.length(), size));
         }
+        RowMemory.reserveRow(handle.length());
         int start = loadWindow(
                 handle.offset(),
                 handle.length() + BLOCK_TRAILER_BYTES,
                 lastBlock.offset() + lastBlock.length() + BLOCK_TRAILER_BYTES);
         return decoder.decodeBlock(handle, window.array(), start, decompressed);
+    }
+
+    /** Leaves the last block to the caller, for whom it stays valid. */
+    void detachBuffers() {
+        window = ByteBuffer.allocate(0);
+        decompressed = new ByteWriter(0);
     }
 
     /** Valid after {@link #readFooter}. */

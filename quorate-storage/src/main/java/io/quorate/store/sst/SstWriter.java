@@ -234,5 +234,6 @@ public final class SstWriter implements Closeable {
     private void writeBuffer() throws IOException {
         file.write(ByteBuffer.wrap(buffer.array(), 0, buffer.length()));
         buffer.reset();
+        buffer.trimIfLarge();
     }
 }
