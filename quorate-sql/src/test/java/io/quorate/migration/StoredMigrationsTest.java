@@ -203,6 +203,28 @@ class StoredMigrationsTest implements ApplyExecutor {
     }
 
     @Test
+    void retainsOnlyTheSummaryOfAFinishedMigration() {
+        MigrationSpec spec = createSpec("m1").withStatement("ALTER TABLE items /* " + "x".repeat(100_000) + " */");
+        MigrationPlan plan = createPlan(false);
+        applyEntry(new Submit(spec, Controls.DEFAULT, TIME, plan));
+        applyEntry(new MigrationEntry.Attach("m1", "attached"));
+
+        for (int round = 0; round < 2; round++) {
+            Migration summary = stored.getMigrations().listAll().getFirst();
+            assertThat(summary.spec().statement()).hasSize(2051);
+            assertThat(((Stage.Completed) summary.stage()).build().retainedPlan())
+                    .isNull();
+            Migration loaded =
+                    stored.getMigrations().findByStatementId("attached").orElseThrow();
+            assertThat(loaded.spec()).isEqualTo(spec);
+            assertThat(loaded.findPlan()).contains(plan);
+            assertThat(applyEntry(new Submit(spec, Controls.DEFAULT, TIME, null)))
+                    .isEqualTo(ApplyResult.APPLIED);
+            flushAndRestart();
+        }
+    }
+
+    @Test
     void recoversEveryStageAndResumesTheRunningBuild() {
         applyWhenUnblocked(submitRewrite("completed", Controls.DEFAULT));
         submitRewrite("cancelled", THROTTLED);

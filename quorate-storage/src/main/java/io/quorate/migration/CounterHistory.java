@@ -6,6 +6,7 @@ import io.quorate.store.Applier;
 import io.quorate.store.Batch;
 import io.quorate.store.GroupVersion;
 import io.quorate.store.Store;
+import java.util.Optional;
 
 /** Stores the {@link UsedIds} of each table whose AUTO_INCREMENT counter a cut-over has set. */
 public final class CounterHistory {
@@ -59,13 +60,15 @@ public final class CounterHistory {
         for (Migration migration : migrations.listAll()) {
             if (migration.spec().tableId() == tableId
                     && migration.stage() instanceof Stage.Completed completed
-                    && UsedIds.replacesCounter(completed.build().plan())) {
+                    && completed.build().replacesCounter()) {
+                Optional<MigrationPlan> plan =
+                        migrations.findById(migration.getId()).flatMap(Migration::findPlan);
                 byte[] record = store.readMetadata(VERSION_3_KEY_PREFIX + migration.getId());
                 // Without a record, which began with version 3, any id below the counter may have been used.
-                usedIds = record == null
+                usedIds = record == null || plan.isEmpty()
                         ? UsedIds.INITIAL
                         : usedIds.applyCutOver(
-                                completed.build().plan(),
+                                plan.get(),
                                 migration.spec().revertedId() != null,
                                 new ByteReader(record).readVarLong());
             }

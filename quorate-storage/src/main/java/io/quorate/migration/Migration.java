@@ -24,6 +24,8 @@ public record Migration(
         Stage stage,
         boolean wasPostponed,
         List<String> attachedIds) {
+    private static final int MAX_SUMMARY_STATEMENT_LENGTH = 2048;
+
     public String getId() {
         return spec.id();
     }
@@ -47,6 +49,23 @@ public record Migration(
                 Duration.between(submittedAt, stage instanceof Stage.Finished finished ? finished.time() : now);
         // After a failover, the two instants come from different clocks.
         return elapsed.isNegative() ? Duration.ZERO : elapsed;
+    }
+
+    /** Returns a finished migration without its plan, and with only the start of a long statement. */
+    public Migration summarize() {
+        String statement = spec.statement();
+        MigrationSpec shortSpec = statement.codePointCount(0, statement.length()) <= MAX_SUMMARY_STATEMENT_LENGTH
+                ? spec
+                : spec.withStatement(
+                        statement.substring(0, statement.offsetByCodePoints(0, MAX_SUMMARY_STATEMENT_LENGTH)) + "...");
+        Stage shortStage = stage instanceof Stage.Completed completed ? completed.omitPlan() : stage;
+        return new Migration(
+                shortSpec, attempt, attemptIndex, submittedAt, controls, shortStage, wasPostponed, attachedIds);
+    }
+
+    /** Returns whether a summary of this migration may lack a part of the statement. */
+    public boolean hasLongStatement() {
+        return spec.statement().length() > MAX_SUMMARY_STATEMENT_LENGTH;
     }
 
     Migration withStage(Stage newStage) {

@@ -72,7 +72,11 @@ final class MigrationCodec {
             }
             case Stage.Completed completed -> {
                 writeFinished(COMPLETED, completed, writer);
-                writeRunning(completed.build(), extended, writer);
+                writeRunning(
+                        new Stage.Running(
+                                completed.build().buildId(), completed.build().plan()),
+                        extended,
+                        writer);
                 writer.writeVarLong(completed.schemaVersion());
                 writer.writeList(completed.leftOutNodes(), writer::writeString);
                 if (extended) {

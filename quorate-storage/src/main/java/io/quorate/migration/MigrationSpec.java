@@ -93,6 +93,21 @@ public record MigrationSpec(
                 foreignKeyMode);
     }
 
+    MigrationSpec withStatement(String newStatement) {
+        return new MigrationSpec(
+                id,
+                tableId,
+                database,
+                table,
+                newStatement,
+                defaultDatabase,
+                zone,
+                revertedId,
+                waitOnConflict,
+                dataLossPolicy,
+                foreignKeyMode);
+    }
+
     /** The log can store a mode other than {@link ForeignKeyMode#OPERATOR} from group version 4 on. */
     public MigrationSpec withForeignKeyMode(ForeignKeyMode mode) {
         return new MigrationSpec(

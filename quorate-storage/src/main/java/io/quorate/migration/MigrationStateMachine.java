@@ -32,8 +32,17 @@ public final class MigrationStateMachine {
     private Migrations migrations;
 
     public MigrationStateMachine(MigrationEnvironment environment, Collection<Migration> savedMigrations) {
+        this(environment, new Migrations(savedMigrations));
+    }
+
+    MigrationStateMachine(MigrationEnvironment environment, Migrations migrations) {
         this.environment = environment;
-        this.migrations = new Migrations(savedMigrations);
+        this.migrations = migrations;
+    }
+
+    /** Records that the saved {@code migration} can be read from the store. */
+    void recordWritten(Migration migration) {
+        migrations = migrations.withSummary(migration);
     }
 
     public Migrations getMigrations() {

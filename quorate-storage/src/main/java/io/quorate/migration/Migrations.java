@@ -5,22 +5,41 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
-/** The migrations of a group at one applied index. Immutable. */
+/**
+ * The migrations of a group at one applied index. Immutable. Each finished one has two table definitions and a statement
+ * of any size, so only its {@linkplain Migration#summarize summary} stays in memory once its record is written.
+ */
 public final class Migrations {
+    private record Entry(Migration migration, boolean isSummary) {}
 
+    private final List<Entry> entries;
     private final List<Migration> all;
     private final List<Migration> unfinished;
+    private final Function<String, Optional<Migration>> recordLoader;
 
     public Migrations(Collection<Migration> migrations) {
-        all = migrations.stream()
-                .sorted(Comparator.comparingLong(Migration::attemptIndex))
+        this(migrations.stream().map(migration -> new Entry(migration, false)), _ -> Optional.empty());
+    }
+
+    private Migrations(Stream<Entry> entries, Function<String, Optional<Migration>> recordLoader) {
+        this.entries = entries.sorted(
+                        Comparator.comparingLong(entry -> entry.migration().attemptIndex()))
                 .toList();
+        this.recordLoader = recordLoader;
+        all = this.entries.stream().map(Entry::migration).toList();
         unfinished = all.stream().filter(migration -> !migration.isFinished()).toList();
     }
 
-    /** Returns the migrations in submission order. */
+    /** The finished ones of {@code migrations} are summaries, whose records {@code recordLoader} reads by id. */
+    static Migrations fromSummaries(List<Migration> migrations, Function<String, Optional<Migration>> recordLoader) {
+        return new Migrations(
+                migrations.stream().map(migration -> new Entry(migration, migration.isFinished())), recordLoader);
+    }
+
+    /** Returns the migrations in submission order. The finished ones can be summaries. */
     public List<Migration> listAll() {
         return all;
     }
@@ -45,8 +64,21 @@ public final class Migrations {
                 .toList();
     }
 
+    /** Returns the whole migration. That of a summary is read from the store, which can be at a later index. */
     public Optional<Migration> findById(String id) {
-        return all.stream().filter(migration -> migration.getId().equals(id)).findFirst();
+        return findEntry(id)
+                .flatMap(entry -> entry.isSummary() ? recordLoader.apply(id) : Optional.of(entry.migration()));
+    }
+
+    /** Returns the element of {@link #listAll} with {@code id}. */
+    public Optional<Migration> findSummary(String id) {
+        return findEntry(id).map(Entry::migration);
+    }
+
+    private Optional<Entry> findEntry(String id) {
+        return entries.stream()
+                .filter(entry -> entry.migration().getId().equals(id))
+                .findFirst();
     }
 
     /** Returns the migration that the statement with {@code statementId} has started or attached to. */
@@ -54,7 +86,8 @@ public final class Migrations {
         return findById(statementId)
                 .or(() -> all.stream()
                         .filter(migration -> migration.attachedIds().contains(statementId))
-                        .findFirst());
+                        .findFirst()
+                        .flatMap(migration -> findById(migration.getId())));
     }
 
     /** Returns the only migration of the table that may run: the unfinished one that was submitted first. */
@@ -75,15 +108,26 @@ public final class Migrations {
     }
 
     Migrations withMigration(Migration migration) {
-        return new Migrations(Stream.concat(streamExcept(migration.getId()), Stream.of(migration))
-                .toList());
+        return new Migrations(
+                Stream.concat(streamExcept(migration.getId()), Stream.of(new Entry(migration, false))), recordLoader);
     }
 
     Migrations withoutMigration(String id) {
-        return new Migrations(streamExcept(id).toList());
+        return new Migrations(streamExcept(id), recordLoader);
     }
 
-    private Stream<Migration> streamExcept(String id) {
-        return all.stream().filter(migration -> !migration.getId().equals(id));
+    /** Replaces {@code written} with its summary, if it is finished and has not changed since. */
+    @SuppressWarnings("ReferenceEquality")
+    Migrations withSummary(Migration written) {
+        return new Migrations(
+                entries.stream()
+                        .map(entry -> entry.migration() == written && written.isFinished()
+                                ? new Entry(written.summarize(), true)
+                                : entry),
+                recordLoader);
+    }
+
+    private Stream<Entry> streamExcept(String id) {
+        return entries.stream().filter(entry -> !entry.migration().getId().equals(id));
     }
 }

@@ -28,11 +28,25 @@ public sealed interface Stage {
     record Completed(
             long logIndex,
             Instant time,
-            Running build,
+            CompletedBuild build,
             long schemaVersion,
             List<String> leftOutNodes,
             long copiedRowCount)
-            implements Finished {}
+            implements Finished {
+        public Completed(
+                long logIndex,
+                Instant time,
+                Running build,
+                long schemaVersion,
+                List<String> leftOutNodes,
+                long copiedRowCount) {
+            this(logIndex, time, CompletedBuild.fromStage(build), schemaVersion, leftOutNodes, copiedRowCount);
+        }
+
+        Completed omitPlan() {
+            return new Completed(logIndex, time, build.omitPlan(), schemaVersion, leftOutNodes, copiedRowCount);
+        }
+    }
 
     record RolledBack(long logIndex, Instant time, ErrorCode code, String reason) implements Finished {}
 }

@@ -15,6 +15,7 @@ import io.quorate.store.Store;
 import io.quorate.store.StoreCheckpoint;
 import io.quorate.store.catalog.CatalogTransition;
 import io.quorate.store.payload.PayloadKind;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -85,11 +86,12 @@ public final class StoredMigrations implements EntryHandler, MigrationEnvironmen
 
     @Override
     public void loadState() {
-        stateMachine = new MigrationStateMachine(
-                this,
-                store.listMetadata(KEY_PREFIX).values().stream()
-                        .map(MigrationCodec::decodeMigration)
-                        .toList());
+        List<Migration> summaries = new ArrayList<>();
+        store.visitMetadata(KEY_PREFIX, (_, record) -> {
+            Migration migration = MigrationCodec.decodeMigration(record);
+            summaries.add(migration.isFinished() ? migration.summarize() : migration);
+        });
+        stateMachine = new MigrationStateMachine(this, Migrations.fromSummaries(summaries, this::readMigration));
         Optional<Migration> leftOut = LeftOutTable.loadMigration(store);
         Optional<Migration> unbuilt =
                 leftOut.filter(_ -> !requireNonNull(applier.getStagedWrites()).isMerging());
@@ -97,6 +99,10 @@ public final class StoredMigrations implements EntryHandler, MigrationEnvironmen
                 .toList());
         leftOut.ifPresent(migration -> builds.completeLeftOutTable((Stage.Running) migration.stage()));
         visibleMigrations = stateMachine.getMigrations();
+    }
+
+    private Optional<Migration> readMigration(String id) {
+        return Optional.ofNullable(store.readMetadata(KEY_PREFIX + id)).map(MigrationCodec::decodeMigration);
     }
 
     @Override
@@ -138,6 +144,7 @@ public final class StoredMigrations implements EntryHandler, MigrationEnvironmen
             applier.getBatch().deleteMetadata(NUMBERING_KEY_PREFIX + migration.getId());
         }
         applier.getBatch().runAfterWrite(() -> {
+            stateMachine.recordWritten(migration);
             visibleMigrations = stateMachine.getMigrations();
             listener.accept(migration);
         });

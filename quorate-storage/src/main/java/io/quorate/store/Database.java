@@ -19,6 +19,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Cache;
 import org.rocksdb.ColumnFamilyDescriptor;
@@ -307,19 +308,30 @@ final class Database extends ReferenceCounted {
 
     SortedMap<String, byte[]> listMetadata(String prefix, ReadOptions readOptions) {
         SortedMap<String, byte[]> records = new TreeMap<>();
+        visitMetadata(prefix, readOptions, (key, value) -> records.put(key, value));
+        return records;
+    }
+
+    /** Like {@link #listMetadata(String)}, with one record in memory at a time. */
+    void visitMetadata(String prefix, BiConsumer<String, byte[]> visitor) {
+        try (ReadOptions readOptions = new ReadOptions()) {
+            visitMetadata(prefix, readOptions, visitor);
+        }
+    }
+
+    private void visitMetadata(String prefix, ReadOptions readOptions, BiConsumer<String, byte[]> visitor) {
         try (RocksIterator iterator = rocksDb.newIterator(readOptions)) {
             for (iterator.seek(prefix.getBytes(UTF_8)); iterator.isValid(); iterator.next()) {
                 String key = new String(iterator.key(), UTF_8);
                 if (!key.startsWith(prefix)) {
                     break;
                 }
-                records.put(key.substring(prefix.length()), iterator.value());
+                visitor.accept(key.substring(prefix.length()), iterator.value());
             }
             iterator.status();
         } catch (RocksDBException e) {
             throw new StoreException("cannot list metadata records with prefix " + prefix, e);
         }
-        return records;
     }
 
     /** Releases the creator's references. RocksDB closes once every other reference is released too. */

@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -263,6 +264,14 @@ public final class Store implements AutoCloseable {
     /** Returns the metadata records whose keys start with {@code prefix}, by the rest of the key. */
     public SortedMap<String, byte[]> listMetadata(String prefix) {
         return callDatabase(database -> database.listMetadata(prefix));
+    }
+
+    /** Like {@link #listMetadata}, with one record in memory at a time. */
+    public void visitMetadata(String prefix, BiConsumer<String, byte[]> visitor) {
+        callDatabase(database -> {
+            database.visitMetadata(prefix, visitor);
+            return true;
+        });
     }
 
     public byte @Nullable [] readLocalMetadata(String key) {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.quorate.store.payload.Ancestor;
 import io.quorate.store.payload.StoreException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -51,8 +52,12 @@ public record StoreCheckpoint(Path directory) {
 
     /** Durably replaces each replicated metadata record whose key starts with {@code prefix}. */
     public void updateMetadata(String prefix, UnaryOperator<byte[]> update) {
-        writeBatch((database, batch) -> database.listMetadata(prefix)
-                .forEach((key, record) -> batch.putMetadata(prefix + key, update.apply(record))));
+        writeBatch((database, batch) -> database.visitMetadata(prefix, (key, record) -> {
+            byte[] updated = update.apply(record);
+            if (!Arrays.equals(updated, record)) {
+                batch.putMetadata(prefix + key, updated);
+            }
+        }));
     }
 
     /** Durably extends the lineage of a backup that is being restored. */

@@ -175,7 +175,11 @@ final class AlterStatements {
                     notes.first().forEach(context::addNote);
                     context.countOmittedConditions(notes.count() - notes.first().size());
                 }
-                MigrationPlan plan = completed.build().plan();
+                MigrationPlan plan = migrations
+                        .get()
+                        .findById(id)
+                        .flatMap(Migration::findPlan)
+                        .orElseThrow();
                 return new DdlService.Alteration(
                         new TableChange(plan.source(), plan.target()), completed.copiedRowCount());
             }

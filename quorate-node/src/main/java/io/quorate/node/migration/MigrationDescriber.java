@@ -22,8 +22,11 @@ import io.quorate.migration.cutover.MigrationController;
 import io.quorate.migration.shadow.ShadowProgress;
 import io.quorate.node.migration.MigrationMessage.Report;
 import io.quorate.replication.Member;
+import io.quorate.schema.TableDefinition;
+import io.quorate.store.catalog.Catalog;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -36,10 +39,13 @@ import org.jspecify.annotations.Nullable;
 final class MigrationDescriber {
     static final String UNREACHABLE_PHASE = "unreachable";
 
+    private static final long MAX_LISTED_STATEMENTS_LENGTH = 2 << 20;
+
     private record Status(State state, @Nullable String waitReason) {}
 
     private final String group;
     private final Supplier<Migrations> migrations;
+    private final Supplier<Catalog> catalog;
     private final ReportExchange reports;
     private final MigrationDrivers drivers;
     private final MigrationPlanner planner;
@@ -49,6 +55,7 @@ final class MigrationDescriber {
     MigrationDescriber(
             String group,
             Supplier<Migrations> migrations,
+            Supplier<Catalog> catalog,
             ReportExchange reports,
             MigrationDrivers drivers,
             MigrationPlanner planner,
@@ -57,12 +64,25 @@ final class MigrationDescriber {
         this.planner = planner;
         this.group = group;
         this.migrations = migrations;
+        this.catalog = catalog;
         this.reports = reports;
         this.drivers = drivers;
     }
 
+    /** Once the long statements of newer migrations exceed a limit, those of finished ones are abbreviated. */
     List<GroupMigration> describeAll() {
-        return migrations.get().listAll().stream().map(this::describeMigration).toList();
+        Migrations current = migrations.get();
+        List<GroupMigration> descriptions = new ArrayList<>();
+        long loadedLength = 0;
+        for (Migration summary : current.listAll().reversed()) {
+            Migration migration = summary;
+            if (summary.hasLongStatement() && loadedLength < MAX_LISTED_STATEMENTS_LENGTH) {
+                migration = current.findById(summary.getId()).orElse(summary);
+                loadedLength += migration.spec().statement().length();
+            }
+            descriptions.add(describeMigration(migration));
+        }
+        return descriptions.reversed();
     }
 
     List<GroupMigration> describeUnfinished() {
@@ -120,12 +140,16 @@ final class MigrationDescriber {
     }
 
     private RevertState determineRevertState(Migration migration) {
-        if (!(migration.stage() instanceof Stage.Completed)) {
+        if (!(migration.stage() instanceof Stage.Completed completed)) {
             return RevertState.IMPOSSIBLE;
         }
         String revertId = MigrationApi.getRevertId(migration.getId());
-        Migration revert = migrations.get().findById(revertId).orElse(null);
+        Migration revert = migrations.get().findSummary(revertId).orElse(null);
         if (revert == null) {
+            TableDefinition table = catalog.get().findTable(migration.spec().tableId());
+            if (table == null || !completed.build().mayHaveTarget(table)) {
+                return RevertState.IMPOSSIBLE;
+            }
             try {
                 planner.planChange(migration.spec().createInverse(revertId), Instant.now());
                 return RevertState.POSSIBLE;
@@ -208,7 +232,9 @@ final class MigrationDescriber {
         return switch (stage) {
             case Stage.Queued _, Stage.RolledBack _ -> List.of();
             case Stage.Running running ->
-                voters.map(voter -> describeBuild(voter, running, false)).toList();
+                voters.map(voter -> describeBuild(
+                                voter, running.buildId(), running.plan().getMethod(), false))
+                        .toList();
             case Stage.Completed completed ->
                 voters.map(voter -> describeAfterCutOver(voter, completed)).toList();
         };
@@ -221,23 +247,24 @@ final class MigrationDescriber {
                         .filter(report -> report.appliedIndex() >= completed.logIndex())
                         .isPresent()
                 ? new NodeProgress(node, "completed", null, null, 1.0, 0.0, null, leftOut)
-                : describeBuild(voter, completed.build(), leftOut);
+                : describeBuild(
+                        voter, completed.build().buildId(), completed.build().method(), leftOut);
     }
 
-    private NodeProgress describeBuild(Member voter, Stage.Running running, boolean leftOut) {
+    private NodeProgress describeBuild(Member voter, long buildId, MigrationPlan.Method method, boolean leftOut) {
         String node = voter.id().name();
         Report report = reports.findReport(voter).orElse(null);
         if (report == null) {
             return new NodeProgress(node, UNREACHABLE_PHASE, null, null, null, null, "no recent report", leftOut);
         }
-        if (running.plan().getMethod() == MigrationPlan.Method.METADATA) {
+        if (method == MigrationPlan.Method.METADATA) {
             return new NodeProgress(
                     node, Names.formatConstant(ShadowProgress.Phase.READY), null, null, 1.0, 0.0, null, leftOut);
         }
-        BuildReport build = report.findBuild(running.buildId()).orElse(null);
+        BuildReport build = report.findBuild(buildId).orElse(null);
         if (build == null) {
             String reason = "has not applied the start: applied_index=%d, start_index=%d"
-                    .formatted(report.appliedIndex(), running.buildId());
+                    .formatted(report.appliedIndex(), buildId);
             return new NodeProgress(node, "pending", null, null, null, null, reason, leftOut);
         }
         ShadowProgress progress = build.progress();

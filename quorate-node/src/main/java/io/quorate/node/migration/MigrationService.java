@@ -118,7 +118,8 @@ public final class MigrationService implements AutoCloseable {
                 group.isRewriteDelayed(),
                 () -> local.store().getGroupVersion().isAtLeast(GroupVersion.V4) ? buildOrder : BuildOrder.ALL_NODES));
         RolloutFences fences = new RolloutFences(storedMigrations, committer, group.replica());
-        describer = new MigrationDescriber(group.name(), migrations, reports, drivers, planner, fences);
+        describer = new MigrationDescriber(
+                group.name(), migrations, local.store()::getCatalog, reports, drivers, planner, fences);
         endpoints = new MigrationEndpoints(
                 group.commitService(), migrations, planner, committer, submitter, describer, fences);
         importMigrations = new ImportMigrations(migrations, planner, submitter, endpoints);
@@ -240,7 +241,9 @@ public final class MigrationService implements AutoCloseable {
     /** Runs on the apply thread, at a cut-over while writes are held, and so leaves other work to the next step. */
     private void queueChange(Migration migration) {
         waiters.startNoteScans(migration);
-        changes.add(migration);
+        if (migration.isFinished()) {
+            changes.add(migration.summarize());
+        }
         scheduler.requestStep();
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.quorate.base.RowMemory;
 import io.quorate.migration.pacing.Pacer;
 import io.quorate.migration.pacing.Throttle;
 import io.quorate.platform.FileAccess;
@@ -31,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -139,6 +141,42 @@ class TableFilesTest {
                 }
             }
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void readsLargeValuesAmongSmallOnesFromSeveralLevels(int seed) throws IOException, RocksDBException {
+        random.setSeed(seed);
+        keyspace.getRocksDb().disableFileDeletions();
+        for (int round = 0; round < 6; round++) {
+            store.getApplier().runTask(batch -> {
+                for (int count = 0; count < 6; count++) {
+                    byte[] key = {1, (byte) random.nextInt(10)};
+                    byte[] value = new byte[random.nextBoolean() ? 10 : LargeBlock.MIN_BYTES + random.nextInt(1000)];
+                    value[random.nextInt(value.length)] = 1;
+                    if (random.nextBoolean()) {
+                        random.nextBytes(value);
+                    }
+                    batch.put(keyspace, key, value);
+                    expected.put(HEX.formatHex(key), HEX.formatHex(value));
+                }
+                return true;
+            });
+            openViews.add(store.openReadView());
+            if (round % 2 == 1) {
+                store.flush();
+            }
+        }
+
+        LongAccumulator reservedBytes = new LongAccumulator(Math::max, 0);
+        try (RowMemory.Scope _ = RowMemory.openScope(reservedBytes::accumulate)) {
+            assertThat(readEntries(ALL_KEYS).equals(List.copyOf(expected.entrySet())))
+                    .isTrue();
+            assertThat(readEntries(new KeyRange(HEX.parseHex("0103"), HEX.parseHex("0107")))
+                            .equals(List.copyOf(expected.subMap("0103", "0107").entrySet())))
+                    .isTrue();
+        }
+        assertThat(reservedBytes.get()).isGreaterThanOrEqualTo(LargeBlock.MIN_BYTES);
     }
 
     @Test

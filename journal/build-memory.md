@@ -1,0 +1,32 @@
+# The memory of builds
+
+Each build sized its buffers as if it were alone, and as if rows were small. Every node runs the same builds and resumes
+them at a start, so each of these kept a whole group down: [large rows](bugs/bug-rewrite-of-large-rows-exhausts-heap.md),
+[JSON](bugs/bug-json-conversion-exhausts-heap.md), [concurrent builds](bugs/bug-concurrent-builds-exhaust-heap.md) and
+[the history](bugs/bug-finished-migrations-exhaust-heap.md).
+
+## Buffers
+
+`BuildMemory` has one slot for each build thread of the node, whatever the number of builds. A single build therefore runs as
+before. Each build has at most one task in the queue for a slot, so builds take turns, and an urgent one goes first. Polling for
+a free slot was rejected: the build that has just finished a task would always win it.
+
+## Rows
+
+The size of a row is known only to the code that reads or converts it. These options were considered, and only the last was built:
+
+| Option | Problem |
+|---|---|
+| Assume rows of 16 MiB for each table with a `BLOB` | One task at a time on small nodes, also for ordinary rows |
+| Estimate from a sample or from the index of a table file | Misses rare large rows, compressed ones, and conversions that expand |
+| Repeat the task through RocksDB once it finds a large row | Needs the task's snapshot, which is closed early on purpose |
+| Reserve just before the allocation | Tasks that each hold a part of the pool could deadlock |
+
+A reader calls `RowMemory.reserveRow` for a row above 64 KiB, and the task is charged ten times its size from an eighth of the
+heap. One task at a time may exceed the pool, and never waits, which rules out the deadlock. A row above a sixteenth of the heap,
+and above 17 MiB, fails the build. The worker process never waits, and returns such a task to the node.
+
+A merge of table files held up to three copies of a row for each level, which no fixed factor covers. `LargeBlock` leaves large
+values in the file until their entry is selected.
+
+The apply thread cannot wait. It converts one row at a time, so it only has the limit, and frees its buffers after a large row.
