@@ -30,3 +30,19 @@ A merge of table files held up to three copies of a row for each level, which no
 values in the file until their entry is selected.
 
 The apply thread cannot wait. It converts one row at a time, so it only has the limit, and frees its buffers after a large row.
+
+## Definitions
+
+The manual allows 4,096 tables of 1,017 columns, which took 1.1 GB. Tables with equal columns now share one list. Four million
+different columns cannot fit in 512 MiB in any form that statements can use directly, so `CatalogBudget` refuses growth beyond a
+quarter of the heap. The primary checks that before it logs the change. A check in apply would make nodes with different heaps
+diverge.
+
+## A second defense
+
+`CrashGuard` delays, and at the third crash in a row fails, the builds of a node that has run out of memory. Counting the starts
+without progress was rejected, because a paused or rate-limited build under repeated kills looks the same. The JVM instead creates
+a file through `-XX:OnOutOfMemoryError`. The kernel's out-of-memory killer leaves no such record, and counts as an ordinary kill.
+
+A delay is not enough, because apply converts rows for a build while it replays the log. Failing at the first crash is too much,
+because a query can be its cause, and a build can hold 20 hours of work.

@@ -10,5 +10,5 @@ A finished migration now keeps only a summary, and `Migrations.findById` reads i
 a time. The records are unchanged. A hash of the target's columns tells a listing which migrations cannot be reverted, so that it
 need not read them all. A listing abbreviates the older long statements once the newer ones exceed 2 MiB.
 
-`MigrationMemoryIT.retainsTheLongestHistoryOfTheWidestTable` and
+`MigrationMemoryIT.retainsTheLongestHistoryOfALargeDefinition` and
 `StoredMigrationsTest.retainsOnlyTheSummaryOfAFinishedMigration` show it.

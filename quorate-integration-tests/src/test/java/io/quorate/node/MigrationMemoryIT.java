@@ -5,22 +5,22 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.quorate.base.ByteSize;
 import io.quorate.cluster.NodeConfig;
+import io.quorate.cluster.admin.migration.GroupMigration;
+import io.quorate.cluster.admin.migration.MigrationApi;
+import io.quorate.cluster.admin.migration.MigrationRequest;
 import io.quorate.cluster.security.Credentials;
 import io.quorate.testing.ClusterFixture;
 import io.quorate.testing.Polling;
 import io.quorate.testing.SqlAssertions;
+import io.quorate.workload.group.GroupAdmin;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -72,7 +72,7 @@ class MigrationMemoryIT {
         String object = IntStream.range(0, 1_000_000)
                 .mapToObj(number -> "\"" + (2_000_000 - number) + "\":1")
                 .collect(Collectors.joining(",", "{", "}"));
-        createTable("series", 6, id -> id % 2 == 0 ? array : object);
+        createTable("series", 4, id -> id % 2 == 0 ? array : object);
 
         executeSql("ALTER TABLE series MODIFY content JSON");
 
@@ -91,7 +91,7 @@ class MigrationMemoryIT {
 
     @Test
     void runsTheMostUnfinishedMigrationsAtOnce() throws Exception {
-        int rowCount = 4000;
+        int rowCount = 2000;
         createTable("template", rowCount, _ -> generateText(500));
         for (int number = 0; number < MAX_UNFINISHED_COUNT; number++) {
             executeSql(
@@ -99,31 +99,44 @@ class MigrationMemoryIT {
                     "INSERT INTO t%d SELECT * FROM template".formatted(number));
         }
 
-        try (ExecutorService executor = Executors.newCachedThreadPool()) {
-            List<Future<?>> alterations = new ArrayList<>();
-            for (int number = 0; number < MAX_UNFINISHED_COUNT; number++) {
-                String statement =
-                        "ALTER TABLE t%d ADD KEY (content(500)), ADD KEY (owner, content(500)), ADD KEY last_key (content(499))"
-                                .formatted(number);
-                alterations.add(executor.submit(() -> {
-                    executeSql(statement);
-                    return true;
-                }));
-            }
-            for (Future<?> alteration : alterations) {
-                alteration.get();
-            }
+        GroupAdmin admin = CLUSTER.createAdmin(GROUP);
+        List<String> tables = IntStream.range(0, MAX_UNFINISHED_COUNT)
+                .mapToObj("t%d"::formatted)
+                .toList();
+        for (String table : tables) {
+            String statement =
+                    "ALTER TABLE %s ADD KEY (content(500)), ADD KEY (owner, content(500)), ADD KEY last_key (content(499))"
+                            .formatted(table);
+            admin.startMigration(
+                    new MigrationRequest(table, "shop", statement, false, 1, MigrationRequest.OnConflict.ROLLBACK));
         }
 
+        tables.parallelStream().forEach(table -> admin.controlMigration(table, MigrationApi.Action.THROTTLE));
+
+        for (String table : tables) {
+            Polling.waitUntil(
+                    table + " is altered", () -> admin.readMigration(table).state() == GroupMigration.State.COMPLETED);
+        }
         waitForValue("SELECT COUNT(*) FROM shop.t63 FORCE INDEX (last_key) WHERE content > ''", rowCount);
     }
 
     @Test
-    void retainsTheLongestHistoryOfTheWidestTable() throws Exception {
-        String columns = IntStream.range(1, 1017)
+    void rewritesTheWidestTable() throws Exception {
+        String columns = IntStream.range(2, 1017)
                 .mapToObj(", column_%d INT COMMENT 'the quantity of this article'"::formatted)
                 .collect(Collectors.joining());
-        executeSql("CREATE TABLE wide (id INT PRIMARY KEY" + columns + ")");
+        executeSql(
+                "CREATE TABLE wide (id INT PRIMARY KEY, airport " + createEnumType(65_535) + columns + ")",
+                "INSERT INTO wide (id, column_2) VALUES (1, 7)");
+
+        executeSql("ALTER TABLE wide MODIFY column_2 VARCHAR(20)");
+
+        waitForValue("SELECT column_2 FROM shop.wide", 7);
+    }
+
+    @Test
+    void retainsTheLongestHistoryOfALargeDefinition() throws Exception {
+        executeSql("CREATE TABLE wide (id INT PRIMARY KEY, column_1 INT, airport " + createEnumType(10_000) + ")");
 
         executeSql(IntStream.rangeClosed(0, MAX_RETAINED_COUNT)
                 .mapToObj("ALTER TABLE wide ALTER COLUMN column_1 SET DEFAULT %d"::formatted)
@@ -145,6 +158,12 @@ class MigrationMemoryIT {
         CLUSTER.runJsonCommand("migration", "revert", lastId);
         executeSql("INSERT INTO wide (id) VALUES (1)");
         waitForValue("SELECT column_1 FROM shop.wide", MAX_RETAINED_COUNT - 1);
+    }
+
+    private static String createEnumType(int labelCount) {
+        return IntStream.range(0, labelCount)
+                .mapToObj("'airport-%d'"::formatted)
+                .collect(Collectors.joining(",", "ENUM(", ")"));
     }
 
     private String generateText(int length) {

@@ -25,6 +25,7 @@ import io.quorate.schema.TableDefinition;
 import io.quorate.sql.api.BinaryLog;
 import io.quorate.store.GroupVersion;
 import io.quorate.store.catalog.Catalog;
+import io.quorate.store.catalog.CatalogBudget;
 import io.quorate.store.catalog.CatalogChange;
 import io.quorate.store.payload.CatalogEntry;
 import io.quorate.store.payload.PayloadKind;
@@ -150,6 +151,10 @@ public final class ImportService implements AutoCloseable {
                 .anyMatch(table -> !table.getDefinition().foreignKeys().isEmpty())) {
             host.store().getGroupVersion().requireAtLeast(GroupVersion.V4, "Importing foreign keys");
         }
+        CatalogBudget.PROCESS.checkCreation(
+                host.store().getCatalog(),
+                List.of(),
+                schema.parseTables().stream().map(SourceTable::getDefinition).toList());
         host.store()
                 .createSpareKeyspaces(planTables(schema).stream()
                         .mapToInt(

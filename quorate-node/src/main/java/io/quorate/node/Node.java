@@ -12,10 +12,12 @@ import io.quorate.cluster.WitnessDirectory;
 import io.quorate.cluster.admin.NodeApi;
 import io.quorate.cluster.http.HttpRoutes;
 import io.quorate.cluster.http.HttpServer;
+import io.quorate.cluster.local.JvmOptions;
 import io.quorate.cluster.security.TlsContexts;
 import io.quorate.commit.CommitService;
 import io.quorate.importer.ImportHost;
 import io.quorate.importer.ImportService;
+import io.quorate.migration.CrashGuard;
 import io.quorate.migration.DiskSpace;
 import io.quorate.migration.LocalBuilds;
 import io.quorate.migration.pacing.Pacer;
@@ -371,6 +373,9 @@ public final class Node implements AutoCloseable {
                         applyLoop,
                         pacer,
                         createBuildWorker(),
+                        CrashGuard.open(
+                                JvmOptions.getOutOfMemoryMarker(options.config()),
+                                storage.getLogFiles().getRecoveredState().lastIndex()),
                         directory.getMigrationDirectory(),
                         diskSpace,
                         options.getProcessorCount()),

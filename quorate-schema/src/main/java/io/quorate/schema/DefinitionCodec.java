@@ -2,6 +2,7 @@ package io.quorate.schema;
 
 import static java.util.Objects.requireNonNull;
 
+import com.github.benmanes.caffeine.cache.Interner;
 import io.quorate.base.ByteReader;
 import io.quorate.base.ByteWriter;
 import io.quorate.schema.codec.ValueCodec;
@@ -34,7 +35,14 @@ public final class DefinitionCodec {
     private static final int CALL_DEFAULT = 6;
     private static final int GENERATED_DEFAULT = 7;
 
+    private static final Interner<List<Column>> COLUMN_LISTS = Interner.newWeakInterner();
+
     private DefinitionCodec() {}
+
+    /** Returns the one list that all decoded tables with these {@code columns} share, such as the partitions of an application's table. */
+    public static List<Column> shareColumns(List<Column> columns) {
+        return COLUMN_LISTS.intern(List.copyOf(columns));
+    }
 
     public static void writeDatabase(DatabaseDefinition database, ByteWriter output) {
         output.writeByte(FORMAT_VERSION);
@@ -96,7 +104,7 @@ public final class DefinitionCodec {
                 input.readVarLong(),
                 input.readString(),
                 input.readString(),
-                input.readList(() -> readColumn(version, input)),
+                shareColumns(input.readList(() -> readColumn(version, input))),
                 readIndexes(version, input),
                 input.readVarInt(),
                 readCollation(input),

@@ -62,6 +62,7 @@ class StoredMigrationsTest implements ApplyExecutor {
     Path directory;
 
     private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
+    private CrashGuard crashGuard = CrashGuard.INACTIVE;
     private StoreFixture fixture;
     private LocalBuilds builds;
     private StoredMigrations stored;
@@ -225,6 +226,60 @@ class StoredMigrationsTest implements ApplyExecutor {
     }
 
     @Test
+    void delaysAResumedBuildAfterACrashAndAcceptsItsCancellation() {
+        CutOver cutOver = submitRewrite("m1", THROTTLED);
+        crashGuard = new CrashGuard(1, cutOver.buildId(), Duration.ofDays(1));
+        flushAndRestart();
+        builds.endExpiredDelays();
+        assertThat(builds.listReports().getFirst().progress().waitReason()).isEqualTo(CrashGuard.WAIT_REASON);
+
+        applyEntry(createRollback("m1", 1));
+        waitUntilSpaceIsReclaimed();
+        submitRewrite("m2", Controls.DEFAULT);
+
+        runTasksUntil(
+                "the later build is ready",
+                () -> builds.listReports().getFirst().isReady());
+    }
+
+    @Test
+    void resumesABuildAfterTheDelay() {
+        CutOver cutOver = submitRewrite("m1", Controls.DEFAULT);
+        crashGuard = new CrashGuard(2, cutOver.buildId(), Duration.ofSeconds(2));
+        flushAndRestart();
+
+        runTasksUntil("the build is ready", () -> {
+            builds.endExpiredDelays();
+            return builds.listReports().getFirst().isReady();
+        });
+    }
+
+    @Test
+    void failsABuildAfterRepeatedCrashesUntilItsCutOverIsCommitted() {
+        List<String> expectedRows = fixture.readRows();
+        CutOver cutOver = submitRewrite("m1", Controls.DEFAULT);
+        runTasksUntil(
+                "the build is ready", () -> builds.listReports().getFirst().isReady());
+        crashGuard = new CrashGuard(3, cutOver.buildId(), Duration.ofDays(1));
+        flushAndRestart();
+        fixture.getStore().getApplier().runTask(_ -> true);
+        waitUntilSpaceIsReclaimed();
+        builds.adaptToDiskSpace(Long.MAX_VALUE);
+        assertThat(tasks).isEmpty();
+        assertThat(builds.listReports().getFirst().progress().failure()).isEqualTo(CrashGuard.FAILURE);
+
+        assertThat(applyEntry(cutOver)).isEqualTo(ApplyResult.BLOCKED);
+        runTasksUntil("the build is ready again", () -> {
+            if (tasks.isEmpty()) {
+                builds.adaptToDiskSpace(Long.MAX_VALUE);
+            }
+            return builds.listReports().getFirst().isReady();
+        });
+        applyWhenUnblocked(cutOver);
+        assertThat(fixture.readRows()).isEqualTo(expectedRows);
+    }
+
+    @Test
     void recoversEveryStageAndResumesTheRunningBuild() {
         applyWhenUnblocked(submitRewrite("completed", Controls.DEFAULT));
         submitRewrite("cancelled", THROTTLED);
@@ -376,7 +431,8 @@ class StoredMigrationsTest implements ApplyExecutor {
     }
 
     private void registerMigrations() {
-        builds = new LocalBuilds(fixture.getStore(), this, new Pacer(), directory.resolve("migration"), () -> {});
+        builds = new LocalBuilds(
+                fixture.getStore(), this, new Pacer(), null, crashGuard, directory.resolve("migration"), () -> {});
         stored = StoredMigrations.register(fixture.getStore(), builds, _ -> {});
     }
 

@@ -29,6 +29,8 @@ final class LocalBuild {
             0,
             null);
 
+    private static final ShadowProgress CRASHED_PROGRESS =
+            new ShadowProgress(ShadowProgress.Phase.FAILED, 0, 0, 0, null, 0, CrashGuard.FAILURE);
     private static final Duration ESTIMATE_LIFETIME = Duration.ofSeconds(5);
 
     private record CachedEstimate(BuildEstimate estimate, Deadline expiry) {}
@@ -38,12 +40,14 @@ final class LocalBuild {
     private final ConversionVersion conversionVersion;
     private final Function<ShadowPlan, ShadowBuilder> builderFactory;
 
+    private final CrashGuard crashGuard;
     private final Object controlsLock = new Object();
     private final long startNanos = System.nanoTime();
     private volatile RemainingTimeEstimator estimator = new RemainingTimeEstimator();
     private volatile @Nullable ShadowProgress leader;
     private volatile Controls controls;
     private volatile boolean isDeferred;
+    private volatile boolean isDelayed;
 
     /** Whether the build has run at its own speed since the migration started, and its time is yet to be taken. */
     private volatile boolean isTimed;
@@ -58,9 +62,12 @@ final class LocalBuild {
             Migration migration,
             Stage.Running stage,
             GroupVersion groupVersion,
+            CrashGuard crashGuard,
             Function<ShadowPlan, ShadowBuilder> builderFactory) {
         this.conversionVersion = stage.plan().selectConversionVersion(groupVersion);
         this.stage = stage;
+        this.crashGuard = crashGuard;
+        isDelayed = crashGuard.delaysBuild(stage.buildId());
         this.zone = migration.spec().zone();
         this.controls = migration.controls();
         this.builderFactory = builderFactory;
@@ -78,7 +85,7 @@ final class LocalBuild {
 
     /** Times the build, which must not have been resumed from an earlier process. A scan alone does not predict a copy. */
     void startTiming() {
-        isTimed = stage.plan().buildsKeyspaces();
+        isTimed = stage.plan().buildsKeyspaces() && !isDelayed;
     }
 
     /** Returns the duration of a timed build once, at the first call after it is ready. */
@@ -132,11 +139,27 @@ final class LocalBuild {
         }
     }
 
+    /** Thread-safe. */
+    void endDelayIfDue() {
+        if (isDelayed && !crashGuard.delaysBuild(stage.buildId())) {
+            isDelayed = false;
+            estimator = new RemainingTimeEstimator();
+            forwardControls();
+        }
+    }
+
+    /** Returns whether the build must stay without a builder. A committed cut-over may need it on every node. Thread-safe. */
+    boolean hasCrashed() {
+        return crashGuard.failsBuild(stage.buildId()) && cutOverIndex == 0;
+    }
+
     private void forwardControls() {
         synchronized (controlsLock) {
             findBuilder()
                     .ifPresent(current -> current.setControls(
-                            controls.paused() || isDeferred, controls.maxRowsPerSecond(), cutOverIndex != 0));
+                            controls.paused() || isDeferred || isDelayed,
+                            controls.maxRowsPerSecond(),
+                            cutOverIndex != 0));
         }
     }
 
@@ -201,7 +224,13 @@ final class LocalBuild {
 
     /** Thread-safe. */
     synchronized BuildReport createReport() {
+        if (hasCrashed()) {
+            return new BuildReport(stage.buildId(), CRASHED_PROGRESS, null);
+        }
         ShadowProgress progress = findBuilder().map(ShadowBuilder::getProgress).orElse(SUSPENDED_PROGRESS);
+        if (isDelayed && !controls.paused() && cutOverIndex == 0 && progress.waitReason() != null) {
+            progress = progress.withWaitReason(CrashGuard.WAIT_REASON);
+        }
         if (isDeferred && !controls.paused()) {
             progress = progress.withWaitReason("the replicas build first");
         }

@@ -65,6 +65,7 @@ public final class LocalBuilds implements AutoCloseable {
     private final ApplyExecutor applyExecutor;
     private final Pacer pacer;
     private final @Nullable BuildWorker worker;
+    private final CrashGuard crashGuard;
     private final Path directory;
     private final BuildSpeed speed;
     private final TableWriteRates writeRates;
@@ -82,7 +83,7 @@ public final class LocalBuilds implements AutoCloseable {
 
     /** Creates builds that run every task in this process. */
     public LocalBuilds(Store store, ApplyExecutor applyExecutor, Pacer pacer, Path directory, Runnable changeListener) {
-        this(store, applyExecutor, pacer, null, directory, changeListener);
+        this(store, applyExecutor, pacer, null, CrashGuard.INACTIVE, directory, changeListener);
     }
 
     /** {@code changeListener} runs, on any thread, when the phase or the conflicts of a build change. */
@@ -91,9 +92,11 @@ public final class LocalBuilds implements AutoCloseable {
             ApplyExecutor applyExecutor,
             Pacer pacer,
             @Nullable BuildWorker worker,
+            CrashGuard crashGuard,
             Path directory,
             Runnable changeListener) {
         this.worker = worker;
+        this.crashGuard = crashGuard;
         this.store = store;
         this.applyExecutor = applyExecutor;
         this.pacer = pacer;
@@ -146,6 +149,11 @@ public final class LocalBuilds implements AutoCloseable {
     /** Makes exactly the builds of {@code buildIds} wait for those of the replicas. One thread at a time may call it. */
     public void setDeferredBuilds(Set<Long> buildIds) {
         builds.forEach((buildId, build) -> build.setDeferred(buildIds.contains(buildId)));
+    }
+
+    /** Resumes the builds that the {@link CrashGuard} has delayed for long enough. Call it regularly. */
+    public void endExpiredDelays() {
+        builds.values().forEach(LocalBuild::endDelayIfDue);
     }
 
     public Pacer getPacer() {
@@ -305,6 +313,7 @@ public final class LocalBuilds implements AutoCloseable {
      */
     public void adaptToDiskSpace(long availableBytes) {
         Map<Boolean, List<LocalBuild>> buildsByActivity = builds.values().stream()
+                .filter(build -> !build.hasCrashed())
                 .collect(Collectors.partitioningBy(build -> build.findBuilder().isPresent()));
         List<LocalBuild> activeBuilds = buildsByActivity.getOrDefault(true, List.of());
         List<LocalBuild> suspendedBuilds = buildsByActivity.getOrDefault(false, List.of());
@@ -425,11 +434,18 @@ public final class LocalBuilds implements AutoCloseable {
     void openBuild(Migration migration, Stage.Running stage, boolean isNew) {
         if (stage.plan().getMethod() != MigrationPlan.Method.METADATA) {
             LocalBuild build = new LocalBuild(
-                    migration, stage, store.getApplier().getGroupVersion(), plan -> openBuilder(stage.buildId(), plan));
+                    migration,
+                    stage,
+                    store.getApplier().getGroupVersion(),
+                    crashGuard,
+                    plan -> openBuilder(stage.buildId(), plan));
             if (isNew) {
                 build.startTiming();
             }
             build.openBuilder();
+            if (build.hasCrashed()) {
+                endBuilder(build, builder -> builder.discard(store.getApplier().getBatch()));
+            }
             builds.put(stage.buildId(), build);
         }
     }

@@ -29,11 +29,11 @@ final class CatalogRecords {
                 headerReader.readList(() -> DefinitionCodec.readDatabase(headerReader)).stream()
                         .collect(Collectors.toMap(DatabaseDefinition::name, Function.identity()));
         Map<Long, VersionedTable> tables = new HashMap<>();
-        for (byte[] value : database.listMetadata(TABLE_PREFIX).values()) {
+        database.visitMetadata(TABLE_PREFIX, (_, value) -> {
             ByteReader reader = new ByteReader(value);
             VersionedTable table = new VersionedTable(DefinitionCodec.readTable(reader), reader.readVarLong());
             tables.put(table.definition().id(), table);
-        }
+        });
         return new Catalog(schemaVersion, databases, tables);
     }
 

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** The JVM options of the server processes. {@link LocalCluster} and {@code bin/quorate} both apply them. */
@@ -20,6 +21,10 @@ public final class JvmOptions {
     private static final String OVERRIDE_VARIABLE = "QUORATE_JAVA_OPTIONS";
 
     private static final String MALLOC_VARIABLE = "GLIBC_TUNABLES";
+
+    private static final String MARKER_VARIABLE = "QUORATE_OUT_OF_MEMORY_MARKER";
+    /** The JVM passes the command to a shell, which reads the path from the variable, and so cannot execute a part of it. */
+    private static final String MARKER_OPTION = "-XX:OnOutOfMemoryError=:>\"$" + MARKER_VARIABLE + "\"";
 
     private static final List<String> COMMON = List.of(
             "--sun-misc-unsafe-memory-access=allow",
@@ -128,16 +133,25 @@ public final class JvmOptions {
         return command;
     }
 
-    /** Returns the environment variables that configure the C library of the process. */
+    /** Returns the file that the JVM of {@code node} creates when it exits with an {@code OutOfMemoryError}. */
+    public static Path getOutOfMemoryMarker(NodeConfig node) {
+        return node.dataDirectory().toAbsolutePath().resolve("out-of-memory");
+    }
+
+    /** Returns the environment variables that configure the C library of the process, and those that its options use. */
     public static Map<String, String> listEnvironment(ProcessConfig process, ClusterConfig cluster) {
-        if (!(process instanceof NodeConfig node) || System.getenv(MALLOC_VARIABLE) != null) {
-            return Map.of();
+        Map<String, String> variables = new TreeMap<>();
+        if (process instanceof NodeConfig node) {
+            variables.put(MARKER_VARIABLE, getOutOfMemoryMarker(node).toString());
+            if (System.getenv(MALLOC_VARIABLE) == null) {
+                variables.put(
+                        MALLOC_VARIABLE,
+                        cluster.memoryProfile() == MemoryProfile.SMALL
+                                ? ARENA_LIMIT + MIN_ARENA_COUNT
+                                : selectStandardMalloc(node, cluster));
+            }
         }
-        return Map.of(
-                MALLOC_VARIABLE,
-                cluster.memoryProfile() == MemoryProfile.SMALL
-                        ? ARENA_LIMIT + MIN_ARENA_COUNT
-                        : selectStandardMalloc(node, cluster));
+        return variables;
     }
 
     private static String selectStandardMalloc(NodeConfig node, ClusterConfig cluster) {
@@ -161,6 +175,9 @@ public final class JvmOptions {
         List<String> options = new ArrayList<>(COMMON);
         Installation.findClassArchive()
                 .ifPresent(archive -> options.addAll(List.of("-XX:SharedArchiveFile=" + archive, "-Xlog:cds=off")));
+        if (process instanceof NodeConfig) {
+            options.add(MARKER_OPTION);
+        }
         if (profile == MemoryProfile.SMALL) {
             // At its preferred address the class-data archive needs no relocation, so all nodes share its pages.
             options.addAll(List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:ArchiveRelocationMode=0"));

@@ -1,7 +1,10 @@
 package io.quorate.node.migration;
 
+import io.quorate.base.ErrorCode;
+import io.quorate.base.SqlException;
 import io.quorate.commit.CommitService;
 import io.quorate.migration.MigrationPlan;
+import io.quorate.replication.LogEntry;
 import io.quorate.schema.TableChange;
 import io.quorate.sql.session.SqlEngine;
 import io.quorate.transaction.TableHold;
@@ -19,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class EntryCommitter {
     private static final Executor AFTER_LARGE_COMMIT_TIMEOUT =
             CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS, Runnable::run);
+
+    /** Leaves room for the envelope of the entry. */
+    private static final int MAX_PAYLOAD_BYTES = LogEntry.MAX_PAYLOAD_BYTES - (1 << 20);
 
     interface HeldAction {
         CompletableFuture<@Nullable Void> runWhileHeld(CompletableFuture<?> drained);
@@ -45,6 +51,12 @@ final class EntryCommitter {
 
     /** Completes once the entry is committed and applied on this node. */
     CompletableFuture<@Nullable Void> commitPayload(long epoch, byte[] payload) {
+        if (payload.length > MAX_PAYLOAD_BYTES) {
+            return CompletableFuture.failedFuture(new SqlException(
+                    ErrorCode.OUT_OF_RESOURCES,
+                    "The change is too large for the log: size=%d, limit=%d bytes"
+                            .formatted(payload.length, MAX_PAYLOAD_BYTES)));
+        }
         return CommitService.adaptCallback(account, callback -> commitService.submit(epoch, payload, callback));
     }
 

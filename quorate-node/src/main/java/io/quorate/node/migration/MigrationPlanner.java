@@ -35,6 +35,7 @@ import io.quorate.store.GroupVersion;
 import io.quorate.store.ReadView;
 import io.quorate.store.Store;
 import io.quorate.store.catalog.Catalog;
+import io.quorate.store.catalog.CatalogBudget;
 import io.quorate.transaction.InternalDatabase;
 import java.time.Duration;
 import java.time.Instant;
@@ -86,6 +87,8 @@ final class MigrationPlanner {
      */
     MigrationPlan planStart(MigrationSpec spec, Instant time) {
         MigrationPlan plan = planChange(spec, time);
+        CatalogBudget.PROCESS.checkChange(
+                store.getCatalog(), migrations.get().listTargets(), plan.source(), plan.target());
         if (plan.usesRowNumbers()) {
             planNumbering(plan);
         }
@@ -120,6 +123,8 @@ final class MigrationPlanner {
                         new TableChange(running.source(), running.target()),
                         layout -> alter.planChange(layout, time, spec.zone(), groupVersion))
                 .map(overtaking -> {
+                    CatalogBudget.PROCESS.checkChange(
+                            store.getCatalog(), migrations.get().listTargets(), running.target(), overtaking.target());
                     MigrationPlan plan = new MigrationPlan(
                                     running.layoutVersion(), running.source(), overtaking.source(), 0)
                             .withRule(MigrationPlan.Rule.VERSION_3_CONVERSION);

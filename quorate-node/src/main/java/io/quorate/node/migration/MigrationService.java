@@ -7,6 +7,7 @@ import io.quorate.cluster.http.HttpRoutes;
 import io.quorate.commit.CommitService;
 import io.quorate.importer.ImportHost;
 import io.quorate.migration.BuildReport;
+import io.quorate.migration.CrashGuard;
 import io.quorate.migration.DiskSpace;
 import io.quorate.migration.LocalBuilds;
 import io.quorate.migration.Migration;
@@ -59,6 +60,7 @@ public final class MigrationService implements AutoCloseable {
             ApplyExecutor applyExecutor,
             Pacer pacer,
             @Nullable BuildWorker worker,
+            CrashGuard crashGuard,
             Path directory,
             DiskSpace diskSpace,
             double processorCount) {}
@@ -96,6 +98,7 @@ public final class MigrationService implements AutoCloseable {
                 local.applyExecutor(),
                 local.pacer(),
                 local.worker(),
+                local.crashGuard(),
                 local.directory(),
                 scheduler::requestStep);
         storedMigrations = StoredMigrations.register(local.store(), builds, this::queueChange);
@@ -189,6 +192,7 @@ public final class MigrationService implements AutoCloseable {
     private Duration runStep() {
         long availableDiskBytes = local.diskSpace().getAvailableBytes();
         builds.measureSpeed();
+        builds.endExpiredDelays();
         reports.sendReport(
                 availableDiskBytes, dryRunner.isScanning(), local.store().getGroupVersion());
         long epoch = group.commitService().getUnrestrictedEpoch();

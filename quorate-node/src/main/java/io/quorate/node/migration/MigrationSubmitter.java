@@ -1,7 +1,9 @@
 package io.quorate.node.migration;
 
 import io.quorate.base.Deadline;
+import io.quorate.base.ErrorCode;
 import io.quorate.base.Futures;
+import io.quorate.base.SqlException;
 import io.quorate.migration.Controls;
 import io.quorate.migration.MigrationEntry;
 import io.quorate.migration.MigrationPlan;
@@ -21,6 +23,10 @@ final class MigrationSubmitter {
     static final Duration SPACE_TIMEOUT = Duration.ofSeconds(20);
 
     static final Duration SPACE_POLL_INTERVAL = Duration.ofMillis(200);
+
+    /** Every node keeps these statements in its heap. */
+    private static final long MAX_UNFINISHED_STATEMENTS_LENGTH =
+            Runtime.getRuntime().maxMemory() / 32;
 
     private final Supplier<Migrations> migrations;
     private final MigrationPlanner planner;
@@ -76,11 +82,25 @@ final class MigrationSubmitter {
         if (migrations.get().findById(spec.id()).isPresent()) {
             return null;
         }
+        checkStatementLength(spec);
         if (isTableMigrating(spec)) {
             planner.checkQueuedStatement(spec);
             return null;
         }
         return planner.planStart(spec, now);
+    }
+
+    private void checkStatementLength(MigrationSpec spec) {
+        long length = spec.statement().length()
+                + migrations.get().listUnfinished().stream()
+                        .mapToLong(migration -> migration.spec().statement().length())
+                        .sum();
+        if (length > MAX_UNFINISHED_STATEMENTS_LENGTH) {
+            throw new SqlException(
+                    ErrorCode.OUT_OF_RESOURCES,
+                    "cannot start migration %s: the statements of the unfinished migrations need too much memory: length=%d, limit=%d; shorten it or wait for another migration"
+                            .formatted(spec.id(), length, MAX_UNFINISHED_STATEMENTS_LENGTH));
+        }
     }
 
     private CompletableFuture<@Nullable Void> commitSubmission(

@@ -12,6 +12,7 @@ import io.quorate.schema.TableDefinition;
 import io.quorate.sql.api.StatementContext;
 import io.quorate.store.GroupVersion;
 import io.quorate.store.catalog.Catalog;
+import io.quorate.store.catalog.CatalogBudget;
 import io.quorate.store.catalog.CatalogChange;
 import io.quorate.store.catalog.CatalogEditor;
 import java.util.ArrayList;
@@ -184,6 +185,7 @@ final class CatalogChangePlanner {
         TableDefinition resolved = createForeignKeyRules().resolveCreation(table);
         CheckNames.checkAvailable(table, catalog.listTables(table.database()));
         CheckNames.checkAvailable(table, migrationTargets);
+        CatalogBudget.PROCESS.checkCreation(catalog, migrationTargets, List.of(resolved));
         return List.of(new CatalogChange.CreateTable(resolved, autoIncrement));
     }
 

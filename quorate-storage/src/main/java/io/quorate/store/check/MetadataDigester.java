@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Treats the databases, the table definitions, the accounts, the events and the log history as the rows of one range. */
 public final class MetadataDigester {
@@ -23,20 +24,25 @@ public final class MetadataDigester {
 
     /** Encodes the definitions again, because nodes of different releases may have stored them. */
     static RangeDigest digestMetadata(ReadView view, boolean detailed) {
-        Map<String, byte[]> records = new TreeMap<>();
+        // The encodings of all tables together can be as large as the heap.
+        Map<String, Supplier<byte[]>> records = new TreeMap<>();
         view.getCatalog()
                 .listDatabases()
                 .forEach(database -> records.put(
                         "database/" + database.name(),
-                        encodeRecord(writer -> DefinitionCodec.writeDatabase(database, writer))));
+                        () -> encodeRecord(writer -> DefinitionCodec.writeDatabase(database, writer))));
         view.getCatalog()
                 .listTables()
                 .forEach(table -> records.put(
-                        "table/" + table.id(), encodeRecord(writer -> DefinitionCodec.writeTable(table, writer))));
-        view.listMetadata(ACCOUNT_PREFIX).forEach((user, record) -> records.put(ACCOUNT_PREFIX + user, record));
+                        "table/" + table.id(),
+                        () -> encodeRecord(writer -> DefinitionCodec.writeTable(table, writer))));
+        view.listMetadata(ACCOUNT_PREFIX).forEach((user, record) -> records.put(ACCOUNT_PREFIX + user, () -> record));
         // The history and the events are empty below group version 4, and too long to list their keys.
-        EntryDigest digest = addRecords(
-                addRecords(EntryDigest.EMPTY, records), view.getHistory().listRecords());
+        EntryDigest digest = addRecords(EntryDigest.EMPTY, view.getHistory().listRecords());
+        for (Map.Entry<String, Supplier<byte[]>> record : records.entrySet()) {
+            digest = digest.addEntry(
+                    record.getKey().getBytes(UTF_8), record.getValue().get());
+        }
         digest = addRecords(digest, view.listMetadata(EVENT_PREFIX));
         digest = addRecords(digest, view.listMetadata(BinlogIndex.KEY_PREFIX));
         List<Long> keyHashes = detailed
