@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Stream;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.FlushOptions;
@@ -40,6 +41,11 @@ final class KeyspaceRegistry {
 
     /** The column families whose entries have moved to the shared one, until they are dropped. */
     private final Set<Keyspace> replacedKeyspaces = ConcurrentHashMap.newKeySet();
+
+    /**
+     * Background threads queue here before they enter the monitor, so the apply thread waits for one of them instead of 64 builds.
+     */
+    private final ReentrantLock backgroundLock = new ReentrantLock(true);
 
     private boolean closed;
 
@@ -120,10 +126,13 @@ final class KeyspaceRegistry {
     /** Returns the keyspaces in the order of {@code names}. Blocks only if it must create column families for some. */
     List<Keyspace> openKeyspaces(List<? extends KeyspaceName> names) {
         if (!hasKeyspaces(names)) {
+            backgroundLock.lock();
             try {
                 createColumnFamilies(names);
             } catch (IOException e) {
                 throw new StoreException("cannot create keyspaces " + listMissing(names), e);
+            } finally {
+                backgroundLock.unlock();
             }
         }
         return names.stream().map(name -> requireNonNull(keyspaces.get(name))).toList();
@@ -174,9 +183,16 @@ final class KeyspaceRegistry {
      * Changes the options of {@code keyspace} unless it has been dropped. RocksDB would then return the status
      * {@code ColumnFamilyDropped}, for which its Java binding throws {@code IllegalArgumentException}.
      */
-    synchronized void setOptions(Keyspace keyspace, MutableColumnFamilyOptions options) throws RocksDBException {
-        if (isRegistered(keyspace)) {
-            database.getRocksDb().setOptions(keyspace.getHandle(), options);
+    void setOptions(Keyspace keyspace, MutableColumnFamilyOptions options) throws RocksDBException {
+        backgroundLock.lock();
+        try {
+            synchronized (this) {
+                if (isRegistered(keyspace)) {
+                    database.getRocksDb().setOptions(keyspace.getHandle(), options);
+                }
+            }
+        } finally {
+            backgroundLock.unlock();
         }
     }
 
@@ -186,7 +202,12 @@ final class KeyspaceRegistry {
 
     /** Durably drops those of {@code candidates} that still exist. They stay readable while they have references. */
     void dropKeyspaces(List<Keyspace> candidates, Executor fileDeleter) {
-        removeKeyspaces(candidates, fileDeleter);
+        backgroundLock.lock();
+        try {
+            removeKeyspaces(candidates, fileDeleter);
+        } finally {
+            backgroundLock.unlock();
+        }
         if (candidates.stream().anyMatch(Keyspace::isShared)) {
             database.flush();
         }
