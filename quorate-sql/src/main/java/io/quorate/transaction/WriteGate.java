@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,8 +44,8 @@ public final class WriteGate {
         private final CompletableFuture<@Nullable Void> drained = new CompletableFuture<>();
         private final CompletableFuture<@Nullable Void> released = new CompletableFuture<>();
 
-        /** Completes once this hold is released or admits migrations. */
-        private volatile CompletableFuture<@Nullable Void> migrationAdmission = new CompletableFuture<>();
+        /** The tables whose migrations pass this lock. Changed under the gate's monitor. */
+        private volatile Set<Long> admittedTableIds = Set.of();
 
         /** The owner of the node's own transactions that may write during this hold. Set before the hold begins. */
         private @Nullable LockOwner admittedOwner;
@@ -75,15 +76,15 @@ public final class WriteGate {
                 holds = holds.stream().filter(hold -> !hold.equals(this)).toList();
             }
             released.complete(null);
-            migrationAdmission.complete(null);
         }
 
         /** Returns null if this hold has begun, and otherwise the one that delays it. Those of {@code session} do not. */
         @Nullable
-        Hold tryBegin(@Nullable LockOwner session) {
+        Hold tryBegin(@Nullable LockOwner session, long migratedTableId) {
             synchronized (WriteGate.this) {
-                Hold blocker =
-                        kind.acquisition == null ? null : findBlocker(tableId.getAsLong(), kind.acquisition, session);
+                Hold blocker = kind.acquisition == null
+                        ? null
+                        : findBlocker(tableId.getAsLong(), kind.acquisition, session, migratedTableId);
                 if (blocker != null || closed) {
                     return blocker;
                 }
@@ -121,20 +122,22 @@ public final class WriteGate {
             }
         }
 
-        void beginSchemaChange(@Nullable LockOwner session) {
-            Hold blocker = tryBegin(session);
+        void beginSchemaChange(@Nullable LockOwner session, long migratedTableId) {
+            CompletableFuture<?> admission = nextAdmission;
+            Hold blocker = tryBegin(session, migratedTableId);
             if (blocker != null) {
-                var _ = (session == null ? blocker.migrationAdmission : blocker.released)
-                        .thenRun(() -> beginSchemaChange(session));
+                var _ = CompletableFuture.anyOf(blocker.released, admission)
+                        .thenRun(() -> beginSchemaChange(session, migratedTableId));
+
             } else if (kind == HoldKind.SCHEMA_CHANGE) {
                 AFTER_GRACE_PERIOD.execute(this::abortOpenWriters);
             }
         }
 
         /** {@code requester} is null for the hold of a migration. */
-        boolean exemptsRequester(@Nullable LockOwner requester) {
+        boolean exemptsRequester(@Nullable LockOwner requester, long migratedTableId) {
             return (requester != null && (requester.equals(owner) || requester.equals(admittedOwner)))
-                    || ((requester == null || !requester.isSession()) && migrationAdmission.isDone());
+                    || ((requester == null || !requester.isSession()) && admittedTableIds.contains(migratedTableId));
         }
 
         boolean coversTable(long otherTableId) {
@@ -193,6 +196,9 @@ public final class WriteGate {
     private final AtomicLong writeLockCount = new AtomicLong();
     private volatile List<Hold> holds = List.of();
 
+    /** Completes when a lock next admits the migrations of a table. */
+    private volatile CompletableFuture<@Nullable Void> nextAdmission = new CompletableFuture<>();
+
     /** {@code primaryCheck} throws unless this node is the primary. */
     WriteGate(WaitForGraph waits, Runnable primaryCheck) {
         this.primaryCheck = primaryCheck;
@@ -211,7 +217,14 @@ public final class WriteGate {
      */
     TableHold holdTable(long tableId, HoldKind kind, @Nullable LockOwner session) {
         Hold hold = new Hold(kind, () -> tableId, null);
-        hold.beginSchemaChange(session);
+        hold.beginSchemaChange(session, tableId);
+        return hold;
+    }
+
+    /** Holds a table that a foreign key relates to the table {@code migratedTableId}, for that table's cut-over. */
+    public TableHold holdRelatedTable(long tableId, HoldKind kind, long migratedTableId) {
+        Hold hold = new Hold(kind, () -> tableId, null);
+        hold.beginSchemaChange(null, migratedTableId);
         return hold;
     }
 
@@ -219,7 +232,7 @@ public final class WriteGate {
     TableHold holdOtherWriters(long tableId, LockOwner owner) {
         Hold hold = new Hold(HoldKind.SCHEMA_CHANGE, () -> tableId, null);
         hold.admittedOwner = owner;
-        hold.beginSchemaChange(null);
+        hold.beginSchemaChange(null, tableId);
         return hold;
     }
 
@@ -241,22 +254,38 @@ public final class WriteGate {
     }
 
     /**
-     * Lets cut-overs and row numbering pass the locks of {@code session} on a table. Its ALTER TABLE waits for its own
+     * Lets the cut-overs and row numbering of a table pass all locks of {@code session}. Its ALTER TABLE waits for its own
      * migration and for those that are queued before it. Only the session's statement may call this.
      */
     public void admitMigrations(long tableId, LockOwner session) {
-        for (Hold hold : holds) {
-            if (session.equals(hold.owner) && hold.coversTable(tableId)) {
-                hold.migrationAdmission.complete(null);
+        addAdmission(tableId, hold -> session.equals(hold.owner));
+    }
+
+    /** Lets the migrations of a child pass the locks that admit those of its parent, whose cut-over waits for them. */
+    public void admitChildMigrations(long childId, long parentId) {
+        addAdmission(childId, hold -> hold.admittedTableIds.contains(parentId));
+    }
+
+    private void addAdmission(long tableId, Predicate<Hold> filter) {
+        CompletableFuture<@Nullable Void> admission;
+        synchronized (this) {
+            for (Hold hold : holds) {
+                if (filter.test(hold)) {
+                    hold.admittedTableIds = Stream.concat(hold.admittedTableIds.stream(), Stream.of(tableId))
+                            .collect(Collectors.toSet());
+                }
             }
+            admission = nextAdmission;
+            nextAdmission = new CompletableFuture<>();
         }
+        admission.complete(null);
     }
 
     /** Ends {@link #admitMigrations}. */
     public synchronized void excludeMigrations(LockOwner session) {
         for (Hold hold : holds) {
-            if (session.equals(hold.owner) && hold.migrationAdmission.isDone()) {
-                hold.migrationAdmission = new CompletableFuture<>();
+            if (session.equals(hold.owner)) {
+                hold.admittedTableIds = Set.of();
             }
         }
     }
@@ -266,7 +295,7 @@ public final class WriteGate {
         Hold hold = new Hold(kind, tableId, requester.owner());
         Hold blocker;
         try (var _ = schemaMutex.acquirePermit(requester.control())) {
-            blocker = hold.tryBegin(requester.owner());
+            blocker = hold.tryBegin(requester.owner(), NO_TABLE);
         }
         if (blocker != null) {
             throw restartAfter(blocker, requester);
@@ -404,10 +433,15 @@ public final class WriteGate {
     }
 
     private @Nullable Hold findBlocker(long tableId, TableAccess access, @Nullable LockOwner session) {
+        return findBlocker(tableId, access, session, tableId);
+    }
+
+    private @Nullable Hold findBlocker(
+            long tableId, TableAccess access, @Nullable LockOwner session, long migratedTableId) {
         for (Hold hold : holds) {
             if (hold.coversTable(tableId)
                     && hold.kind.delaysAccess(access)
-                    && !hold.exemptsRequester(session)
+                    && !hold.exemptsRequester(session, migratedTableId)
                     && (access != TableAccess.PLAIN_READ || hold.drained.isDone())) {
                 return hold;
             }

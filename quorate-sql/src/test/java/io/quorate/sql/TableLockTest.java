@@ -148,4 +148,21 @@ class TableLockTest extends EngineTestBase {
         second.executeAll("DELETE FROM t");
         return dump;
     }
+
+    @Test
+    void releasesLockOfDroppedTable() {
+        first.executeAll(
+                "CREATE TABLE a (id INT PRIMARY KEY)",
+                "CREATE TABLE b (id INT PRIMARY KEY)",
+                "LOCK TABLES a WRITE, b WRITE",
+                "TRUNCATE TABLE a",
+                "DROP TABLE a");
+
+        second.executeAll(
+                "SET lock_wait_timeout = 1", "CREATE TABLE a (id INT PRIMARY KEY)", "INSERT INTO a VALUES (1)");
+        assertThat(first.execute("SELECT id FROM a")).isEqualTo("error 1100");
+        assertThat(second.execute("SELECT id FROM b")).isEqualTo("error 1205");
+        first.executeAll("DROP TABLE b");
+        assertThat(first.execute("SELECT id FROM a")).isEqualTo("1");
+    }
 }

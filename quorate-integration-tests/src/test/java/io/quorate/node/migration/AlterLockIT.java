@@ -84,6 +84,40 @@ class AlterLockIT {
         }
     }
 
+    @Test
+    void holdsMigrationOfChildWhileHolderAltersParent() throws Exception {
+        MigratingTable table = new MigratingTable(CLUSTER);
+        table.executeSql("ALTER TABLE items ADD FOREIGN KEY (id) REFERENCES expected (id)");
+        try (Connection holder = table.connectToPrimary()) {
+            executeSql(holder, "LOCK TABLES expected WRITE, items READ");
+            table.startMigration("DROP COLUMN zip");
+
+            waitForSuccess(startStatement(holder, "ALTER TABLE expected ADD KEY (price)"));
+
+            assertThat(queryColumn(holder, "SHOW COLUMNS FROM items")).contains("zip");
+            executeSql(holder, "UNLOCK TABLES");
+            table.waitForState(State.COMPLETED);
+        }
+    }
+
+    @Test
+    void runsMigrationOfChildForWhichHolderWaits() throws Exception {
+        MigratingTable table = new MigratingTable(CLUSTER);
+        table.executeSql(
+                "CREATE TABLE codes (code VARCHAR(20) PRIMARY KEY)",
+                "INSERT INTO codes SELECT code FROM items",
+                "ALTER TABLE items ADD FOREIGN KEY (id) REFERENCES expected (id)");
+        try (Connection holder = table.connectToPrimary()) {
+            executeSql(holder, "LOCK TABLES expected WRITE, codes READ");
+            table.startMigration("ADD FOREIGN KEY (code) REFERENCES codes (code)");
+
+            waitForSuccess(startStatement(holder, "ALTER TABLE expected RENAME COLUMN id TO expected_id"));
+
+            table.waitForState(State.COMPLETED);
+            assertThat(queryColumn(holder, "SHOW COLUMNS FROM expected")).contains("expected_id");
+        }
+    }
+
     private static FutureTask<Boolean> startStatement(Connection connection, String sql) {
         FutureTask<Boolean> task = new FutureTask<>(() -> {
             executeSql(connection, sql);

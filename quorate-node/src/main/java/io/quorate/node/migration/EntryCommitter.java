@@ -7,6 +7,7 @@ import io.quorate.migration.MigrationPlan;
 import io.quorate.replication.LogEntry;
 import io.quorate.schema.TableChange;
 import io.quorate.sql.session.SqlEngine;
+import io.quorate.transaction.HoldKind;
 import io.quorate.transaction.TableHold;
 import java.util.ArrayList;
 import java.util.List;
@@ -81,7 +82,8 @@ final class EntryCommitter {
     }
 
     CompletableFuture<@Nullable Void> runWithWritesHeld(long tableId, boolean resetsCounter, HeldAction action) {
-        return runWhenDrained(() -> engine.get().holdWrites(tableId), RelatedTables.NONE, resetsCounter, action);
+        return runWhenDrained(
+                tableId, () -> engine.get().holdWrites(tableId), RelatedTables.NONE, resetsCounter, action);
     }
 
     /**
@@ -102,6 +104,7 @@ final class EntryCommitter {
                         .listAddedForeignKeys()
                         .isEmpty();
         return runWhenDrained(
+                tableId,
                 () -> keepsRows
                         ? engine.get().holdCommits(tableId)
                         : engine.get().holdWrites(tableId),
@@ -122,11 +125,19 @@ final class EntryCommitter {
     }
 
     private CompletableFuture<@Nullable Void> runWhenDrained(
-            Supplier<TableHold> holdOpener, RelatedTables related, boolean resetsCounter, HeldAction action) {
+            long migratedTableId,
+            Supplier<TableHold> holdOpener,
+            RelatedTables related,
+            boolean resetsCounter,
+            HeldAction action) {
         return runWithHold(holdOpener, resetsCounter, hold -> {
             List<TableHold> holds = new ArrayList<>();
-            related.parentIds().forEach(tableId -> holds.add(engine.get().holdWrites(tableId)));
-            related.dependentIds().forEach(tableId -> holds.add(engine.get().holdCommits(tableId)));
+            related.parentIds()
+                    .forEach(tableId ->
+                            holds.add(engine.get().holdRelatedTable(tableId, HoldKind.SCHEMA_CHANGE, migratedTableId)));
+            related.dependentIds()
+                    .forEach(tableId -> holds.add(
+                            engine.get().holdRelatedTable(tableId, HoldKind.METADATA_CHANGE, migratedTableId)));
             CompletableFuture<?>[] drains = Stream.concat(Stream.of(hold), holds.stream())
                     .map(TableHold::getDrained)
                     .toArray(CompletableFuture<?>[]::new);

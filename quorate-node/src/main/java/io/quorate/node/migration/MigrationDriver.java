@@ -193,12 +193,14 @@ final class MigrationDriver {
                         && services.isRewriteDelayed().test(plan.source().id())
                 ? "a consistency check, backup or repair is comparing the table again after its previous rewrite"
                 : cutOverGuard.findWaitReason(leftOutNodes, services.reports().getServedIndexes());
+        Optional<Migration> dependent = services.planner().findDependentMigration(plan);
+        dependent.ifPresent(other -> services.engine()
+                .get()
+                .admitChildMigrations(other.spec().tableId(), plan.source().id()));
         reason = describeValidation()
-                .or(() -> services.planner()
-                        .findDependentMigration(plan)
-                        .map(other ->
-                                "the cut-over changes a foreign key of table %s, and so waits for its migration %s"
-                                        .formatted(other.spec().table(), other.getId())))
+                .or(() -> dependent.map(
+                        other -> "the cut-over changes a foreign key of table %s, and so waits for its migration %s"
+                                .formatted(other.spec().table(), other.getId())))
                 .orElse(reason);
         if (reason != null) {
             waitReason = reason;

@@ -20,7 +20,7 @@ public interface SchemaLock {
     /** Runs {@code action} while {@code tables} have no writer, those with {@code relatedIds} no commit, and none a cut-over. */
     void runWithWritesHeld(List<TableDefinition> tables, List<Long> relatedIds, Runnable action);
 
-    /** Lets the migrations of {@code table} pass the session's own table locks until the statement ends. */
+    /** Lets the migrations of {@code table}, and those for which they wait, pass all of the session's own table locks until the statement ends. */
     void admitMigrations(TableDefinition table);
 
     /** Has no effect if repeated. */

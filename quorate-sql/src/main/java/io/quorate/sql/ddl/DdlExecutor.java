@@ -1,7 +1,6 @@
 package io.quorate.sql.ddl;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import io.quorate.base.ErrorCode;
 import io.quorate.base.SqlException;
@@ -22,7 +21,6 @@ import io.quorate.store.payload.CatalogEntry;
 import io.quorate.store.payload.SessionResult;
 import io.quorate.transaction.InternalDatabase;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -105,9 +103,9 @@ public final class DdlExecutor {
                 () -> {
                     TableDefinition table = resolveTable(alter, context);
                     context.getSchemaLock().checkAccess(List.of(table));
-                    // A cut-over can also hold the tables that foreign keys relate to this one.
+
                     context.getSchemaLock().admitMigrations(table);
-                    listRelatives(table, alter).forEach(context.getSchemaLock()::admitMigrations);
+
                     return table;
                 },
                 sql,
@@ -116,16 +114,6 @@ public final class DdlExecutor {
                 ? alteration.copiedRowCount()
                 : 0;
         return new UpdateResult(rowCount, 0, UpdateResult.formatRecordSummary(rowCount, 0, context.getWarningCount()));
-    }
-
-    private List<TableDefinition> listRelatives(TableDefinition table, AlterTable alter) {
-        Catalog catalog = store.getCatalog();
-        Stream<TableDefinition> newParents = alter.clauses().listAll(TableClause.AddForeignKey.class).stream()
-                .map(TableClause.AddForeignKey::reference)
-                .map(reference -> catalog.findTable(
-                        requireNonNullElse(reference.database(), table.database()), reference.table()))
-                .filter(Objects::nonNull);
-        return Stream.concat(newParents, catalog.listChildren(table).stream()).toList();
     }
 
     private TableDefinition resolveTable(AlterTable alter, StatementContext context) {

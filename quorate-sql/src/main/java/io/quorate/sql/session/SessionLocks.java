@@ -4,7 +4,9 @@ import io.quorate.base.ErrorCode;
 import io.quorate.base.SqlException;
 import io.quorate.commit.CommitService;
 import io.quorate.language.runtime.Suspension;
+import io.quorate.schema.TableDefinition;
 import io.quorate.store.Store;
+import io.quorate.store.catalog.Catalog;
 import io.quorate.transaction.HoldKind;
 import io.quorate.transaction.LockOwner;
 import io.quorate.transaction.LockRequester;
@@ -25,8 +27,9 @@ final class SessionLocks {
     private final TransactionManager manager;
     private final Store store;
     private final List<TableHold> tableHolds = new ArrayList<>();
+    private final Map<TableLock, TableHold> holdsByLock = new HashMap<>();
     private List<TableLock> tableLocks = List.of();
-    private List<Long> implicitTableIds = List.of();
+
     /** The session, while it has {@link #tableHolds}. */
     private @Nullable LockOwner holder;
 
@@ -49,11 +52,6 @@ final class SessionLocks {
 
     boolean holdsLocks() {
         return holdsTableLocks() || globalHold != null || holdsGlobalSnapshot();
-    }
-
-    /** Returns the tables that LOCK TABLES has locked only because of foreign keys. */
-    List<Long> listImplicitTableIds() {
-        return implicitTableIds;
     }
 
     boolean holdsGlobalLock() {
@@ -162,14 +160,14 @@ final class SessionLocks {
                                 () -> lock == null ? tableId : lock.findTableId(store.getCatalog()),
                                 exclusive ? HoldKind.TABLE_WRITE_LOCK : HoldKind.TABLE_READ_LOCK,
                                 requester));
+                if (lock != null) {
+                    holdsByLock.put(lock, tableHolds.getLast());
+                }
             });
             if (!locks.stream().allMatch(lock -> lock.hasSameTable(store.getCatalog()))
                     || !implicitLocks.equals(ImplicitTableLocks.findTables(locks, store.getCatalog()))) {
                 throw Suspension.planAgain();
             }
-            implicitTableIds = implicitLocks.keySet().stream()
-                    .filter(tableId -> !locksByTableId.containsKey(tableId))
-                    .toList();
 
         } catch (RuntimeException e) {
             unlockTables();
@@ -179,6 +177,24 @@ final class SessionLocks {
         if (globalHold == null) {
             epoch = writableEpoch;
         }
+    }
+
+    /** Follows a DDL statement of the holder. As in MySQL, a dropped table loses its lock, and the last one ends LOCK TABLES. */
+    void releaseDroppedTables() {
+        Catalog catalog = store.getCatalog();
+        List<TableLock> remaining = new ArrayList<>();
+        for (TableLock lock : tableLocks) {
+            TableDefinition table = catalog.findTable(lock.findTableId(catalog));
+            if (table != null && lock.followTable(catalog, table)) {
+                remaining.add(lock);
+            } else if (holdsByLock.containsKey(lock)) {
+                holdsByLock.remove(lock).close();
+            }
+        }
+        if (remaining.isEmpty() && holdsTableLocks()) {
+            unlockTables();
+        }
+        tableLocks = remaining;
     }
 
     void lockAllTables(long writableEpoch, LockRequester requester) {
@@ -200,7 +216,7 @@ final class SessionLocks {
         }
         tableHolds.forEach(TableHold::close);
         tableHolds.clear();
-        implicitTableIds = List.of();
+        holdsByLock.clear();
         tableLocks = List.of();
         if (snapshot != null) {
             snapshot.rollback();

@@ -66,6 +66,7 @@ final class SessionSchemaLock implements SchemaLock, AutoCloseable {
             relatedIds.forEach(tableId -> holds.add(manager.holdCommits(tableId, owner)));
             holds.forEach(hold -> execution.awaitResult(hold.getDrained()));
             action.run();
+            execution.session.transactions.locks.releaseDroppedTables();
         } finally {
             holds.forEach(TableHold::close);
         }
@@ -74,13 +75,6 @@ final class SessionSchemaLock implements SchemaLock, AutoCloseable {
     @Override
     public void admitMigrations(TableDefinition table) {
         gate.admitMigrations(table.id(), owner);
-        // A cut-over that validates a foreign key holds its parent.
-        execution
-                .session
-                .transactions
-                .locks
-                .listImplicitTableIds()
-                .forEach(tableId -> gate.admitMigrations(tableId, owner));
     }
 
     @Override

@@ -12,9 +12,11 @@ import io.quorate.sql.overload.AdmissionControl;
 import io.quorate.store.Store;
 import io.quorate.transaction.DirectStoreReader;
 import io.quorate.transaction.FairMutex;
+import io.quorate.transaction.HoldKind;
 import io.quorate.transaction.RowNumbering;
 import io.quorate.transaction.StoreReader;
 import io.quorate.transaction.TableHold;
+import io.quorate.transaction.WriteGate;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -99,6 +101,16 @@ public final class SqlEngine implements AutoCloseable {
     /** Like {@link #holdWrites} for a change that keeps all encoded rows and keys valid. It aborts no transaction. */
     public TableHold holdCommits(long tableId) {
         return services.getTransactions().holdCommits(tableId);
+    }
+
+    /** See {@link WriteGate#holdRelatedTable}. */
+    public TableHold holdRelatedTable(long tableId, HoldKind kind, long migratedTableId) {
+        return services.getTransactions().getGate().holdRelatedTable(tableId, kind, migratedTableId);
+    }
+
+    /** See {@link WriteGate#admitChildMigrations}. */
+    public void admitChildMigrations(long childId, long parentId) {
+        services.getTransactions().getGate().admitChildMigrations(childId, parentId);
     }
 
     /** Completes once the commits that a table has in progress are applied or have failed. Delays no write. */
