@@ -25,6 +25,10 @@ public final class AutoIncrementCounter {
     private long explicitBound;
 
     private volatile long maxValue = MAX_UNSIGNED;
+
+    /** Whether a write, which may still be uncommitted, has taken {@link #maxValue}. */
+    private volatile boolean isMaxValueTaken;
+
     private volatile long layoutVersion = -1;
 
     /** Reserves {@code count} consecutive values of {@code sequence}, which may exceed the maximum of the column. */
@@ -32,7 +36,11 @@ public final class AutoIncrementCounter {
         while (true) {
             long previous = nextValue.get();
             long first = sequence.roundUp(previous);
-            long next = selectHigher(previous, limitToColumn(sequence.skipValues(first, count)));
+            long end = sequence.skipValues(first, count);
+            long next = selectHigher(previous, limitToColumn(end));
+            if (Long.compareUnsigned(end, maxValue) > 0 && isUsable(first)) {
+                isMaxValueTaken = true;
+            }
             if (nextValue.compareAndSet(previous, next)) {
                 return new Reservation(previous, first, next);
             }
@@ -49,6 +57,9 @@ public final class AutoIncrementCounter {
         if (value instanceof Number number && number.doubleValue() > 0) {
             explicitBound = selectHigher(explicitBound, limitToColumn(addSaturating(number.longValue(), 1)));
             raiseTo(explicitBound);
+            if (number.longValue() == maxValue) {
+                isMaxValueTaken = true;
+            }
         }
     }
 
@@ -84,7 +95,12 @@ public final class AutoIncrementCounter {
 
     /** A counter that had stopped at the maximum of a narrower type has the value of an existing row. */
     private void adoptColumn(TableLayout table, Store store) {
+        long previousMaxValue = maxValue;
         maxValue = table.getColumn(table.getAutoIncrementPosition()).type().getMaxUnsignedValue();
+        if (isMaxValueTaken && maxValue != previousMaxValue) {
+            isMaxValueTaken = false;
+            advancePast(Numbers.fromUnsigned(previousMaxValue));
+        }
         long value = nextValue.get();
         boolean mayBeMaximum = Long.bitCount(value + 1) == 1;
         if (mayBeMaximum && hasRow(table, Numbers.fromUnsigned(value), store)) {

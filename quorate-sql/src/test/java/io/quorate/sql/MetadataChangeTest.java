@@ -150,4 +150,22 @@ class MetadataChangeTest extends EngineTestBase {
 
         assertThat(first.execute("COMMIT")).isEqualTo(expected);
     }
+
+    @ParameterizedTest
+    @CsvSource({"NULL", "127"})
+    void skipsUncommittedMaximumAfterWidening(String id) {
+        first.executeAll(
+                "DROP TABLE t",
+                "CREATE TABLE t (id TINYINT AUTO_INCREMENT, KEY (id))",
+                "INSERT INTO t VALUES (126)",
+                "BEGIN",
+                "INSERT INTO t VALUES (" + id + ")");
+
+        changeMetadata(table -> table.withColumns(table.columns().stream()
+                .map(column -> column.name().equals("id") ? column.withType(ColumnType.INT) : column)
+                .toList()));
+        first.executeAll("COMMIT", "INSERT INTO t VALUES (NULL)");
+
+        assertThat(first.execute("SELECT id FROM t ORDER BY id")).isEqualTo("126; 127; 128");
+    }
 }
