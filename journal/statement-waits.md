@@ -13,7 +13,7 @@ the two together: each lost a row or overwrote a committed value, without any fa
 |---|---|---|---|---|---|
 | Row or range lock, while rows are selected | The snapshot first waits for the holders' commits (1) | Restart (2) | Restart (2) | Follows the writes (3) | None yet |
 | Row or range lock, while rows are written (parent, duplicate, cascade) | (1) | Stays, as in MySQL | Stays, as in MySQL | Finished, or (3) | Restart at a collision (4) |
-| A holder that came and went without a wait | (1) | Stays, as in MySQL | Stays, as in MySQL | (3) | (4) |
+| A holder that came and went without a wait | (1) | Stays, as in MySQL | Restart if it is a locking subquery of a one-table statement (7) | (3) | (4) |
 | Table lock, global read lock | The snapshot first waits for the holder's last write (5) | Opened afterwards | None yet | None yet | None yet, or given up (4) |
 | Write gate (schema change) | Still valid: the hold ends after its apply | Attempt; the layouts are checked | Attempt | Attempt | Given up |
 | Named lock | The grant is a log entry, and returns once applied | Closed if unread (6) | Stays, as in MySQL | (3) | 1062 at a collision (4) |
@@ -31,6 +31,10 @@ the two together: each lost a row or overwrote a committed value, without any fa
 4. `generatesNewConsecutiveIdsIfOneIsTakenDuringWait`, `generatesNewIdIfItIsTakenDuringDiskRead`, `reportsTakenIdInStatementThatCannotRestart`.
 5. `seesLastWriteUnderTableLock`.
 6. `seesWritesOfNamedLockHolder`.
+7. `seesWriteThatFollowsCachedSubqueryWithoutLockWait`. MySQL can run `NOT IN` again for each locked row. Quorate watches the subquery's tables, and after a write there accepts only rows that were
+   locked before the attempt. The first version lacked this, and the comparison below missed it: a wait in the same statement restarts it anyway.
+
+`NOW()` was read at its first use, and so was late by any wait. The statement now reads the clock before it moves to a worker: `keepsTimeOfItsStart`.
 
 The waits for memory and for a slot have no test of their own.
 

@@ -12,6 +12,7 @@ import io.quorate.store.Cursor;
 import io.quorate.store.ReadView;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -33,6 +34,9 @@ public final class RowLocker {
     /** The cost of a point read in units of one scanned row. */
     public static final int LOOKUP_WORK = 4;
 
+    /** A lookup that has lost its key or its row to others this often keeps only the row. */
+    private static final int MAX_LOOKUP_ROUND_COUNT = 16;
+
     final Transaction transaction;
     final TableLayout table;
     final RangeLockTable ranges;
@@ -41,6 +45,7 @@ public final class RowLocker {
     private final TableWrites writes;
     private final Duration timeout;
     private int scanCount;
+    private @Nullable BitSet referencedIndexNumbers;
 
     RowLocker(
             Transaction transaction,
@@ -78,13 +83,26 @@ public final class RowLocker {
         if (mark.scanCount() != scanCount) {
             return;
         }
-        Set<KeyLock> retained =
-                rows.stream().map(row -> requireNonNull(row.lock)).collect(Collectors.toSet());
+        Set<KeyLock.Key> retained =
+                rows.stream().map(row -> requireNonNull(row.lock).key).collect(Collectors.toSet());
         transaction
                 .getLocks()
                 .releaseLocksAfter(
                         mark.lockPosition(),
-                        lock -> retained.contains(lock) || !table.hasKeyspace(lock.key.keyspaceId()));
+                        lock -> !table.hasKeyspace(lock.key.keyspaceId()) || retained.contains(getRowKey(lock)));
+    }
+
+    /** Returns those of {@code rows} that the transaction had already locked at {@code mark}. */
+    public List<LockedRow> listRowsLockedBefore(Mark mark, List<LockedRow> rows) {
+        Set<KeyLock> laterLocks = transaction.getLocks().listLocksAfter(mark.lockPosition());
+        return rows.stream().filter(row -> !laterLocks.contains(row.lock)).toList();
+    }
+
+    /** Returns the primary key of the row to which a lock in this table belongs. */
+    private KeyLock.Key getRowKey(KeyLock lock) {
+        return lock.key.keyspaceId() == table.getIndex(TableLayout.PRIMARY).keyspaceId()
+                ? lock.key
+                : table.createLockKey(TableLayout.PRIMARY, requireNonNullElse(lock.submittedValue, KeyLock.ABSENT));
     }
 
     /** Collects the rows that other transactions write in the table, until the statement ends. */
@@ -113,31 +131,89 @@ public final class RowLocker {
         }
         writes.recordUniqueLookup(table.getIndex(indexNumber));
         int lockPosition = transaction.getLocks().getLockPosition();
-        while (true) {
-            KeyLock keyLock = lockKey(indexNumber, key, LockMode.SHARED, mode.lockWait());
+        try {
+            return lockKeyAndRow(indexNumber, key, mode, lockPosition);
+        } catch (RuntimeException e) {
+            transaction.getLocks().releaseLocksAfter(lockPosition);
+            throw e;
+        }
+    }
+
+    /**
+     * Keeps both locks, as InnoDB does, unless the transaction is large. It never waits for one while it holds the other,
+     * because the holder of the row needs the key to change or delete the row, and the holder of the key may need the row.
+     */
+    private @Nullable LockedRow lockKeyAndRow(int indexNumber, byte[] key, Locking mode, int lockPosition) {
+        TransactionLocks locks = transaction.getLocks();
+        LockMode keyMode = mode.exclusive() ? LockMode.EXCLUSIVE_IF_PRESENT : LockMode.SHARED;
+        for (int roundCount = 0; ; roundCount++) {
+            KeyLock keyLock = lockKey(indexNumber, key, keyMode, mode.lockWait());
             if (keyLock == null || keyLock.getValue().length == 0) {
                 return null;
             }
             byte[] primaryKey = keyLock.getValue();
-            // The holder of the row needs this key to change or delete the row.
-            transaction.getLocks().releaseLocksAfter(lockPosition);
-            KeyLock rowLock = lockPrimaryKey(primaryKey, mode);
-            LockedRow row = rowLock == null ? null : readRow(rowLock);
-            if (rowLock == null
-                    || (row != null && Arrays.equals(key, table.encodeUniqueKey(indexNumber, row.getValues())))) {
+            boolean keepsKey = !transaction.isLarge() && roundCount < MAX_LOOKUP_ROUND_COUNT;
+            LockedRow row = keepsKey ? lockRow(primaryKey, new Locking(mode.exclusive(), LockWait.SKIP_LOCKED)) : null;
+            if (row != null) {
                 return row;
             }
-            transaction.getLocks().releaseLocksAfter(lockPosition);
+            locks.releaseLocksAfter(lockPosition);
+            KeyLock rowLock = lockPrimaryKey(primaryKey, mode);
+            if (rowLock == null) {
+                return null;
+            }
+            row = readRow(rowLock);
+            if (row != null
+                    && Arrays.equals(key, table.encodeUniqueKey(indexNumber, row.getValues()))
+                    && (!keepsKey || lockKey(indexNumber, key, keyMode, LockWait.SKIP_LOCKED, primaryKey) != null)) {
+                return row;
+            }
+            locks.releaseLocksAfter(lockPosition);
         }
+    }
+
+    /** Keeps a key of a secondary unique index from being removed, and returns whether a row has it. The row's other columns stay unlocked. */
+    public boolean lockParentKey(int indexNumber, byte[] key) {
+        if (!keyLocks.priorityRequests.isEmpty()) {
+            awaitPriorityRequests(
+                    indexNumber, new ScanRange(key, KeyCodec.getPrefixEnd(key), false), Locking.FOR_SHARE);
+        }
+        return requireNonNull(lockKey(indexNumber, key, LockMode.SHARED, LockWait.WAIT))
+                        .getValue()
+                        .length
+                > 0;
+    }
+
+    /**
+     * Makes each exclusive row lock of the statement include the row's key in a secondary unique index, which children
+     * reference and the statement may remove. No child can then be added between the selection of a row and its change.
+     */
+    public void addReferencedIndex(int indexNumber) {
+        referencedIndexNumbers = referencedIndexNumbers != null ? referencedIndexNumbers : new BitSet();
+        referencedIndexNumbers.set(indexNumber);
     }
 
     @Nullable
     KeyLock lockPrimaryKey(byte[] primaryKey, Locking mode) {
-        return lockKey(
+        int lockPosition = transaction.getLocks().getLockPosition();
+        KeyLock lock = lockKey(
                 TableLayout.PRIMARY,
                 primaryKey,
                 mode.exclusive() ? LockMode.EXCLUSIVE_IF_PRESENT : LockMode.SHARED,
                 mode.lockWait());
+        LockedRow row = lock != null && mode.exclusive() && referencedIndexNumbers != null ? readRow(lock) : null;
+        if (row != null && !tryLockReferencedKeys(row, primaryKey, mode.lockWait())) {
+            transaction.getLocks().releaseLocksAfter(lockPosition);
+            return null;
+        }
+        return lock;
+    }
+
+    private boolean tryLockReferencedKeys(LockedRow row, byte[] primaryKey, LockWait lockWait) {
+        return requireNonNull(referencedIndexNumbers).stream().allMatch(indexNumber -> {
+            byte[] key = table.encodeUniqueKey(indexNumber, row.getValues());
+            return key == null || lockKey(indexNumber, key, LockMode.EXCLUSIVE, lockWait, primaryKey) != null;
+        });
     }
 
     /** Locks the key that {@code row} has in a unique index. The row's lock determines its value, which spares a seek. */

@@ -110,6 +110,10 @@ public final class TransactionLocks {
         releaseLocksAfter(position, lock -> !released.contains(lock));
     }
 
+    Set<KeyLock> listLocksAfter(int position) {
+        return new HashSet<>(locks.subList(position, locks.size()));
+    }
+
     boolean isLockedAfter(int position, KeyLock lock) {
         return locks.subList(position, locks.size()).contains(lock);
     }

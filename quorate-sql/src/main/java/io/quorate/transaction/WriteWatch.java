@@ -38,6 +38,11 @@ public final class WriteWatch {
         return drained;
     }
 
+    /** Returns whether {@link #drainImages} would return an image or null. */
+    public synchronized boolean hasWrites() {
+        return hasOverflowed || !images.isEmpty();
+    }
+
     /** Ends the watch before the end of its statement. Only the owner's thread may call it. */
     public void close() {
         owner.getLocks().removeWatch(this);

@@ -7,6 +7,7 @@ import io.quorate.sql.api.Session;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -271,6 +272,40 @@ class StatementWaitTest extends EngineTestBase {
         }
 
         assertThat(getSummary(query)).isEqualTo("1");
+    }
+
+    @Test
+    void keepsTimeOfItsStart() {
+        first.executeAll("BEGIN", "SELECT id FROM carts WHERE id = 3 FOR UPDATE");
+        var query = startWaitingStatement("SELECT CONCAT(NOW(6), id) FROM carts WHERE id = 3 FOR UPDATE");
+        String timeDuringWait = first.execute("SELECT CONCAT(NOW(6), 9)");
+
+        first.executeAll("COMMIT");
+
+        assertThat(getSummary(query)).isLessThan(timeDuringWait);
+    }
+
+    /** Each read view checks the epoch, which lets the test write between the subquery's scan and the lock of cart 5. */
+    @Test
+    void seesWriteThatFollowsCachedSubqueryWithoutLockWait() {
+        second.executeAll(READ_COMMITTED);
+        AtomicBoolean isEnabled = new AtomicBoolean(true);
+        log.setEpochReadAction(() -> {
+            if (isEnabled.compareAndSet(true, false)) {
+                boolean hasSelectedCart = first.execute("SELECT id FROM carts WHERE id = 3 FOR UPDATE NOWAIT")
+                        .equals("error 3572");
+                if (hasSelectedCart) {
+                    first.executeAll("INSERT INTO notes (id, cart_id) VALUES (5, 5)");
+                }
+                isEnabled.set(!hasSelectedCart);
+            }
+        });
+
+        String reply = second.execute(
+                "DELETE FROM carts WHERE id IN (1, 3, 5) AND id + 0 NOT IN (SELECT cart_id FROM notes WHERE body IS NULL) LIMIT 9");
+
+        assertThat(reply).isEqualTo("ok 1");
+        assertThat(first.execute("SELECT id FROM carts")).isEqualTo("1; 2; 4; 5");
     }
 
     @Test

@@ -34,7 +34,13 @@ public interface ExecutionContext extends EvaluationContext {
     ReadView awaitSnapshot(TableUse table);
 
     /** Precedes the run of a subquery or a derived table whose rows the execution keeps. */
-    void recordCachedRead();
+    void recordCachedRead(PlanNode rows);
+
+    /** Returns whether another transaction has written in a table of which the execution keeps a locking read. */
+    boolean hasOutdatedCache();
+
+    /** Restarts the statement under its locks, and returns only if that is impossible. */
+    void restartForNewReads();
 
     /** Call it between the selection of a write's rows and their change. It restarts a statement whose reads a lock wait has outdated. */
     void validateReads();

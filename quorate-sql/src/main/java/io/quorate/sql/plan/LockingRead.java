@@ -99,10 +99,26 @@ public record LockingRead(
                 if (scanCount > 1) {
                     writes.getLocker().releaseOtherRows(start, rows);
                 }
-                return rows;
+                return residual != null && context.hasOutdatedCache()
+                        ? excludeNewlyLockedRows(rows, start, writes.getLocker(), context)
+                        : rows;
             }
             memory.addBytes(initialBytes - memory.getUsedBytes());
         }
+    }
+
+    /**
+     * A cached subquery can lack the writes of a transaction that held a row before this attempt locked it, so the statement
+     * restarts under that lock. The last attempt passes over such rows, which have come to match since the statement began.
+     */
+    private static List<LockedRow> excludeNewlyLockedRows(
+            List<LockedRow> rows, RowLocker.Mark start, RowLocker locker, ExecutionContext context) {
+        List<LockedRow> earlierRows = locker.listRowsLockedBefore(start, rows);
+        if (earlierRows.size() < rows.size()) {
+            context.restartForNewReads();
+            locker.releaseOtherRows(start, earlierRows);
+        }
+        return earlierRows;
     }
 
     /** Returns null if a row has changed between its selection and its lock. */

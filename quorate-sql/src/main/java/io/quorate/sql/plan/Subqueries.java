@@ -286,7 +286,7 @@ public final class Subqueries {
             ExecutionContext context = (ExecutionContext) evaluation;
             context.setOuterRow(slot, outerRow);
             if (isRetained) {
-                context.recordCachedRead();
+                context.recordCachedRead(rows);
             }
             StatementMemory memory = context.getStatementMemory();
             MemoryAccount account = context.getMemory();

@@ -6,6 +6,7 @@ import io.quorate.sql.access.AccessPath;
 import io.quorate.sql.access.IndexScan;
 import io.quorate.transaction.TableWrites;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,13 @@ public record TableScan(TableUse table, LockingRead read, boolean filters, boole
     static TableScan of(TableUse table, AccessPath path, boolean filters) {
         return new TableScan(
                 table, new LockingRead(path, null, table.getLocking(), null, Limit.NONE, false), filters, false);
+    }
+
+    /** Returns the scans of a plan, without those of its subqueries. */
+    public static Stream<TableScan> listScans(PlanNode node) {
+        return node instanceof TableScan scan
+                ? Stream.of(scan)
+                : PlanPrinter.listInputs(node).stream().flatMap(TableScan::listScans);
     }
 
     @Override

@@ -10,7 +10,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Plans the join of an UPDATE or DELETE of several tables. All targets are added before {@link #planRows}. */
@@ -92,7 +91,7 @@ public final class WriteJoin {
     public Rows planRows(@Nullable Node where) {
         PlanNode tree = planning.tables()
                 .planQuery(tables.size(), () -> new JoinPlanner(from, where, List.of(), false).planJoin(false));
-        List<TableScan> scans = listScans(tree).toList();
+        List<TableScan> scans = TableScan.listScans(tree).toList();
         List<Target> targets = scans.stream()
                 .flatMap(scan -> targetsByTableIndex.values().stream()
                         .filter(target -> target.use().index() == scan.table().index()))
@@ -104,12 +103,6 @@ public final class WriteJoin {
                 scans.stream()
                         .anyMatch(scan -> scan.table().isTargetOfJoin()
                                 && scan.read().path().isFullScan()));
-    }
-
-    private static Stream<TableScan> listScans(PlanNode node) {
-        return node instanceof TableScan scan
-                ? Stream.of(scan)
-                : PlanPrinter.listInputs(node).stream().flatMap(WriteJoin::listScans);
     }
 
     private Target addTarget(int tableIndex, String operation) {

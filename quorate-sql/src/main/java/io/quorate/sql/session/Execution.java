@@ -49,7 +49,6 @@ import io.quorate.transaction.Transaction;
 import io.quorate.transaction.WriteGate;
 import java.time.Instant;
 import java.time.ZoneId;
-import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -78,7 +77,6 @@ final class Execution implements ExecutionContext, StatementContext {
     final StatementAdmission admission = new StatementAdmission(this);
     private final StatementMemory memory;
     private final @Nullable CommitTag commitTag;
-    private @Nullable Instant startTime;
 
     private @Nullable Caches caches;
     private @Nullable Object[][] outerRows = NO_OUTER_ROWS;
@@ -245,10 +243,7 @@ final class Execution implements ExecutionContext, StatementContext {
 
     @Override
     public Instant getStartTime() {
-        if (startTime == null) {
-            startTime = Instant.now().truncatedTo(ChronoUnit.MICROS);
-        }
-        return startTime;
+        return runner.getStartTime();
     }
 
     @Override
@@ -376,8 +371,18 @@ final class Execution implements ExecutionContext, StatementContext {
     }
 
     @Override
-    public void recordCachedRead() {
-        runner.validator.recordCachedRead();
+    public void recordCachedRead(PlanNode rows) {
+        runner.validator.recordCachedRead(this, rows);
+    }
+
+    @Override
+    public boolean hasOutdatedCache() {
+        return runner.validator.hasOutdatedCache(this);
+    }
+
+    @Override
+    public void restartForNewReads() {
+        runner.validator.restartForNewReads(this);
     }
 
     @Override

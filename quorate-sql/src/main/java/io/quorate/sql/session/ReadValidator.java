@@ -2,10 +2,14 @@ package io.quorate.sql.session;
 
 import io.quorate.language.runtime.Suspension;
 import io.quorate.schema.TableDefinition;
+import io.quorate.sql.plan.PlanNode;
+import io.quorate.sql.plan.TableScan;
 import io.quorate.transaction.Transaction;
 import io.quorate.transaction.TransactionLocks;
 import io.quorate.transaction.TransactionManager;
+import io.quorate.transaction.WriteWatch;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +26,9 @@ final class ReadValidator {
 
     /** The transaction of the current attempt, if the statement takes locks. */
     private @Nullable Transaction transaction;
+
+    /** The tables of the attempt's cached locking reads. */
+    private List<WriteWatch> watches = List.of();
 
     private boolean hasEarlierSnapshot;
     private boolean hasUnreadSnapshot;
@@ -44,9 +51,10 @@ final class ReadValidator {
             firstReadConflictCount = NO_READ;
         }
         transaction = current;
+        watches = List.of();
     }
 
-    /** Returns whether the attempt has ended in {@link #validateReads}, and its transaction continues with the next. */
+    /** Returns whether the attempt has ended in {@link #restartForNewReads}, and its transaction continues with the next. */
     boolean tryRetainLocks() {
         if (!isRestarting || transaction == null) {
             return false;
@@ -104,10 +112,20 @@ final class ReadValidator {
     }
 
     /** Precedes the run of a subquery or derived table whose rows are kept. At REPEATABLE READ, range locks protect them. */
-    void recordCachedRead() {
+    void recordCachedRead(Execution execution, PlanNode rows) {
         if (transaction != null && !transaction.isRepeatableRead()) {
             recordRead();
+            Stream<WriteWatch> added = TableScan.listScans(rows)
+                    .map(TableScan::table)
+                    .filter(execution::locksRows)
+                    .map(table -> execution.getWrites(table).getLocker().watchWrites());
+            watches = Stream.concat(watches.stream(), added).toList();
         }
+    }
+
+    /** Returns false for a statement that cannot restart, and so has to use its cached reads. */
+    boolean hasOutdatedCache(Execution execution) {
+        return !execution.effects.isIrreversible() && watches.stream().anyMatch(WriteWatch::hasWrites);
     }
 
     private void recordRead() {
@@ -120,9 +138,14 @@ final class ReadValidator {
     void validateReads(Execution execution) {
         if (firstReadConflictCount != NO_READ
                 && transaction != null
-                && transaction.getLocks().getConflictCount() != firstReadConflictCount
-                && !execution.effects.isIrreversible()
-                && readRestartCount++ < MAX_READ_RESTART_COUNT) {
+                && transaction.getLocks().getConflictCount() != firstReadConflictCount) {
+            restartForNewReads(execution);
+        }
+    }
+
+    void restartForNewReads(Execution execution) {
+        if (!execution.effects.isIrreversible() && readRestartCount++ < MAX_READ_RESTART_COUNT) {
+
             isRestarting = true;
             throw Suspension.planAgain();
         }

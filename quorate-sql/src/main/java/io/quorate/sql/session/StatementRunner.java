@@ -20,6 +20,8 @@ import io.quorate.store.payload.StoreException;
 import io.quorate.transaction.DeadlockException;
 import io.quorate.transaction.StatementReads;
 import io.quorate.transaction.StoreReader;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Function;
@@ -34,7 +36,7 @@ import org.slf4j.LoggerFactory;
 final class StatementRunner {
     private static final Logger LOGGER = LoggerFactory.getLogger(StatementRunner.class);
 
-    /** An autocommit statement that a deadlock or a schema change aborts is run again this many times. */
+    /** An autocommit statement that a schema change aborts is run again this many times. */
     private static final int MAX_RETRY_COUNT = 16;
 
     final ResultBuffer results;
@@ -56,8 +58,10 @@ final class StatementRunner {
 
     private final Thread eventLoopThread = Thread.currentThread();
     private @Nullable Execution execution;
+    private @Nullable Instant startTime;
     private @Nullable CompletableFuture<@Nullable Void> readConfirmation;
     private int retryCount;
+    private @Nullable DeadlockBackoff deadlockBackoff;
     private boolean wasSuspended;
 
     StatementRunner(
@@ -80,6 +84,14 @@ final class StatementRunner {
         StoreReader storeReader = session.services.storeReader;
         reads = storeReader.isDiskBound() ? new StatementReads(storeReader, control, memory) : null;
         session.transactions.setStatementReads(reads);
+    }
+
+    /** Returns the value of NOW(). The clock is read at the first use, or before the statement can wait for a lock. */
+    Instant getStartTime() {
+        if (startTime == null) {
+            startTime = Instant.now().truncatedTo(ChronoUnit.MICROS);
+        }
+        return startTime;
     }
 
     void kill() {
@@ -244,6 +256,13 @@ final class StatementRunner {
             outcome = Outcome.ofError(convertError(e));
         }
         SqlException error = outcome.error();
+        if (error instanceof DeadlockException && isRepeatable() && !session.transactions.holdsSessionLocks()) {
+            if (deadlockBackoff == null) {
+                deadlockBackoff =
+                        new DeadlockBackoff(session.state.getSettings().getLockWaitTimeout());
+            }
+            deadlockBackoff.suspendStatement();
+        }
         boolean retry = error != null
                 && error.getCode() == ErrorCode.DEADLOCK
                 && isRepeatable()
@@ -306,6 +325,7 @@ final class StatementRunner {
     }
 
     private void moveToWorker() {
+        var _ = getStartTime();
         // The end of a transaction and the release of a named lock are never refused, as others may wait for them.
         boolean mayRefuse = control.needsAdmission()
                 && !(execution != null
