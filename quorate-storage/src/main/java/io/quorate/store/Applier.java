@@ -214,6 +214,9 @@ public final class Applier {
                 // The entries of a group that has never had a database need no records.
                 store.getGeneration().history().startHistory(getCatalog().getSchemaVersion() == 0 ? 1 : index, batch);
             }
+            if (version.isAtLeast(GroupVersion.V5) && !groupVersion.isAtLeast(GroupVersion.V5)) {
+                store.getGeneration().history().startVersion5(index, batch);
+            }
             Generation.writeGroupVersion(version, batch);
             groupVersion = version;
             store.getMaintenance().scheduleSpareCreation(store.getGeneration());

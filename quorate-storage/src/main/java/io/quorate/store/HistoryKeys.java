@@ -9,6 +9,9 @@ final class HistoryKeys {
 
     static final String START_INDEX = PREFIX + "start-index";
 
+    /** The index of the entry that raised the group to version 5. */
+    static final String VERSION_5_INDEX = PREFIX + "version-5-index";
+
     /** Followed by a log index. The record is empty for a rejected entry, and otherwise its catalog transition. */
     static final String ENTRY_PREFIX = PREFIX + "entry/";
 

@@ -38,9 +38,11 @@ final class HistoryRecorder {
     // oldest entry removes no definition that a later write needs.
     private final Deque<RecordedEntry> entries = new ArrayDeque<>();
     private long totalBytes;
+    private boolean isVersion5;
 
     HistoryRecorder(Database database) {
         holds = new RetentionHolds(database);
+        isVersion5 = database.readMetadata(HistoryKeys.VERSION_5_INDEX) != null;
         binlogIndex = new BinlogIndexRecorder(database);
         database.listMetadata(HistoryKeys.ENTRY_PREFIX).entrySet().stream()
                 .map(record -> Map.entry(Long.parseLong(record.getKey()), record.getValue()))
@@ -83,13 +85,19 @@ final class HistoryRecorder {
         binlogIndex.startFile(index, PayloadHeader.NO_COMMIT_TIME, batch);
     }
 
+    /** The binary log derives other events from the entries after {@code index}. */
+    void startVersion5(long index, Batch batch) {
+        batch.putMetadata(HistoryKeys.VERSION_5_INDEX, index);
+        isVersion5 = true;
+    }
+
     void recordRejection(long index, Batch batch) {
         recordEntry(index, new byte[0], List.of(), 0, batch);
     }
 
     void recordTransition(
             long index, Catalog previous, Catalog next, CatalogTransition.@Nullable CutOver cutOver, Batch batch) {
-        CatalogTransition transition = CatalogTransition.compareCatalogs(previous, next, cutOver);
+        CatalogTransition transition = CatalogTransition.compareCatalogs(previous, next, cutOver, isVersion5);
         binlogIndex.recordStatementCount(index, transition.countStatements(), batch);
         long definitionBytes = 0;
         for (TableLayout layout : transition.removedTables()) {

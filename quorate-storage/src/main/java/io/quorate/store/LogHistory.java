@@ -42,6 +42,12 @@ public final class LogHistory {
         return startIndex;
     }
 
+    /** Returns the index of the entry that raised the group to version 5, or {@link Long#MAX_VALUE}. */
+    public long getVersion5Index() {
+        byte[] record = version.readMetadata(HistoryKeys.VERSION_5_INDEX);
+        return record == null ? Long.MAX_VALUE : Database.decodeNumber(record);
+    }
+
     /** Returns whether the entry at {@code index} is committed without any effect. */
     public boolean isRejected(long index) {
         byte[] record = readEntryRecord(index);

@@ -3,26 +3,28 @@ package io.quorate.node.binlog;
 import static io.quorate.schema.SqlQuoting.quoteIdentifier;
 import static java.util.Objects.requireNonNull;
 
-import io.quorate.node.changes.SchemaChange;
 import io.quorate.schema.CheckConstraint;
 import io.quorate.schema.Collation;
 import io.quorate.schema.Column;
 import io.quorate.schema.ForeignKey;
 import io.quorate.schema.IndexDefinition;
-import io.quorate.schema.RowNumberColumn;
 import io.quorate.schema.SqlQuoting;
 import io.quorate.schema.TableChange;
 import io.quorate.schema.TableDefinition;
 import io.quorate.schema.TypeKind;
 import io.quorate.sql.metadata.DefinitionFormatter;
-import io.quorate.store.catalog.CatalogTransition;
+import io.quorate.store.catalog.CutOverSplit;
+import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Derives the ALTER TABLE statement of a cut-over from the two definitions. The submitted text would not do: a revert has
@@ -32,28 +34,29 @@ final class AlterQuery {
     private final TableDefinition source;
     private final TableDefinition target;
     private final ZoneId zone;
+    private final @Nullable Instant startTime;
+
+    /** The text of an entry below group version 5 must stay as release 0.3.0 serves it. */
+    private final boolean isVersion5;
+
     private final List<String> clauses = new ArrayList<>();
 
-    private AlterQuery(TableDefinition source, TableDefinition target, ZoneId conversionZone) {
+    AlterQuery(TableDefinition source, TableDefinition target, ZoneId conversionZone, boolean isVersion5) {
         this.source = DdlQueries.adaptTable(source);
         this.target = DdlQueries.adaptTable(target);
-        boolean usesZone = new TableChange(source, target).dependsOnTimeZone()
-                || listAddedColumns().stream().anyMatch(InitialValues::dependsOnTimeZone);
-        zone = usesZone ? conversionZone : ZoneOffset.UTC;
+        this.isVersion5 = isVersion5;
+        TableChange change = new TableChange(source, target);
+        boolean usesZone =
+                change.dependsOnTimeZone() || listAddedColumns().stream().anyMatch(InitialValues::dependsOnTimeZone);
+        ZoneId valueZone = usesZone ? conversionZone : ZoneOffset.UTC;
+        startTime = InitialValues.findStartTime(listAddedColumns(), valueZone, isVersion5);
+        // At a fixed offset, MySQL's copy keeps every TIMESTAMP.
+        zone = isVersion5 && !CutOverSplit.needsZoneRules(change)
+                ? (startTime == null ? ZoneOffset.UTC : valueZone.getRules().getOffset(startTime))
+                : valueZone;
     }
 
-    /** Returns nothing for the entry that only adds a {@link RowNumberColumn}. */
-    static Optional<Query> findQuery(SchemaChange change) {
-        TableDefinition target = change.addedTables().getFirst();
-        if (RowNumberColumn.findIn(target).isPresent()) {
-            return Optional.empty();
-        }
-        CatalogTransition.CutOver cutOver = requireNonNull(change.transition().cutOver());
-        return Optional.of(new AlterQuery(change.removedTables().getFirst(), target, cutOver.zone())
-                .createQuery(cutOver.autoIncrement()));
-    }
-
-    private Query createQuery(long autoIncrement) {
+    Query createQuery(long autoIncrement) {
         addColumnClauses();
         addIndexClauses();
         addForeignKeyClauses();
@@ -81,7 +84,7 @@ final class AlterQuery {
                 source.database(),
                 true,
                 zone,
-                InitialValues.findStartTime(listAddedColumns(), zone));
+                startTime);
     }
 
     private boolean recomputesGeneratedColumn() {
@@ -117,7 +120,7 @@ final class AlterQuery {
         }
         Map<String, Column> changesByOldName = new LinkedHashMap<>();
         List<String> placements = new ArrayList<>();
-        int lastUnmovedPosition = -1;
+        Set<Integer> movedIds = listMovedColumnIds();
         String placement = " FIRST";
         for (Column column : target.declaredColumns()) {
             int position = findDeclaredPosition(source, column.id());
@@ -125,12 +128,11 @@ final class AlterQuery {
                 placements.add("ADD COLUMN " + formatColumn(column) + placement);
             } else {
                 Column previous = source.columns().get(position);
-                if (position < lastUnmovedPosition) {
+                if (movedIds.contains(column.id())) {
                     placements.add(formatChange(previous.name(), column) + placement);
                 } else if (!formatColumn(column).equals(formatColumn(previous))) {
                     changesByOldName.put(previous.name(), column);
                 }
-                lastUnmovedPosition = Math.max(lastUnmovedPosition, position);
             }
             placement = " AFTER " + quoteIdentifier(column.name());
         }
@@ -138,17 +140,43 @@ final class AlterQuery {
         clauses.addAll(placements);
     }
 
+    /** From version 5 on, columns move only forward, because Debezium can duplicate one that moves behind the last. */
+    private Set<Integer> listMovedColumnIds() {
+        Set<Integer> movedIds = new HashSet<>();
+        int direction = isVersion5 ? -1 : 1;
+        int lastUnmovedRank = Integer.MIN_VALUE;
+        for (Column column : isVersion5 ? target.declaredColumns().reversed() : target.declaredColumns()) {
+            int position = findDeclaredPosition(source, column.id());
+            if (position >= 0) {
+                if (direction * position < lastUnmovedRank) {
+                    movedIds.add(column.id());
+                }
+                lastUnmovedRank = Math.max(lastUnmovedRank, direction * position);
+            }
+        }
+        return movedIds;
+    }
+
     /** Debezium applies the clauses one by one, so a name is released before another column takes it. */
     private void addChangeClauses(Map<String, Column> changesByOldName) {
+        Set<String> heldNames = new HashSet<>();
+        changesByOldName.keySet().forEach(name -> heldNames.add(normalizeName(name)));
         while (!changesByOldName.isEmpty()) {
             String oldName = changesByOldName.entrySet().stream()
-                    .filter(change -> change.getValue().name().equals(change.getKey())
-                            || !changesByOldName.containsKey(change.getValue().name()))
+                    .filter(change -> {
+                        String newName = normalizeName(change.getValue().name());
+                        return newName.equals(normalizeName(change.getKey())) || !heldNames.contains(newName);
+                    })
                     .map(Map.Entry::getKey)
                     .findFirst()
                     .orElse(changesByOldName.keySet().iterator().next());
             clauses.add(formatChange(oldName, requireNonNull(changesByOldName.remove(oldName))));
+            heldNames.remove(normalizeName(oldName));
         }
+    }
+
+    private String normalizeName(String columnName) {
+        return isVersion5 ? columnName.toLowerCase(Locale.ROOT) : columnName;
     }
 
     private String formatChange(String oldName, Column column) {
@@ -197,7 +225,23 @@ final class AlterQuery {
     private boolean isKept(IndexDefinition index) {
         boolean mayPrecedeClustered =
                 promotesUniqueIndex() && index.unique() && !isSameIndex(target.primaryKey(), index);
-        return !mayPrecedeClustered && hasIndex(source, index) && hasIndex(target, index);
+        return !mayPrecedeClustered && hasIndex(source, index) && hasIndex(target, index) && !mayBeReplaced(index);
+    }
+
+    /**
+     * The former source of an import can have generated {@code index} for a foreign key, and then silently drops it for a
+     * new index or key on its columns. Dropping and adding it makes it explicit.
+     */
+    private boolean mayBeReplaced(IndexDefinition index) {
+        return isVersion5
+                && !index.unique()
+                && !index.hasPrefixPart()
+                && (target.declaredIndexes().stream()
+                                .anyMatch(
+                                        other -> !hasIndex(source, other) && other.startsWithColumns(index.columnIds()))
+                        || new TableChange(source, target)
+                                .listAddedForeignKeys().stream()
+                                        .anyMatch(key -> key.columnIds().equals(index.columnIds())));
     }
 
     private boolean promotesUniqueIndex() {

@@ -53,6 +53,9 @@ final class BinlogCursor {
     private long lastNumber;
     private long lastNumberBeforeFile;
 
+    /** Earlier entries keep the events of release 0.3.0, because its nodes serve them at the same positions. */
+    private long version5Index = Long.MAX_VALUE;
+
     /** {@code reader} must be at the first index of {@code file}. */
     BinlogCursor(Store store, long groupId, BinlogFile file, ChangeReader reader, Listener listener) {
         this.store = store;
@@ -99,6 +102,9 @@ final class BinlogCursor {
     List<Change> readChanges(long lastIndex, int maxEntryBytes) throws IOException {
         try (ReadView view = store.openReadView()) {
             BinlogFile next = findNextFile(view);
+            if (version5Index == Long.MAX_VALUE) {
+                version5Index = view.getHistory().getVersion5Index();
+            }
             return reader.readChanges(
                     view, next == null ? lastIndex : Math.min(lastIndex, next.firstIndex() - 1), maxEntryBytes);
         }
@@ -136,8 +142,9 @@ final class BinlogCursor {
         Event.Origin origin = createOrigin(change.index());
         List<Query> queries = List.of();
         int transactionCount = 1;
+        boolean isVersion5 = change.index() > version5Index;
         if (change.effect() instanceof SchemaChange schemaChange) {
-            queries = DdlQueries.listQueries(schemaChange);
+            queries = DdlQueries.listQueries(schemaChange, isVersion5);
             transactionCount = schemaChange.transition().countStatements();
         }
         for (int index = 0; index < transactionCount; index++) {
@@ -145,7 +152,8 @@ final class BinlogCursor {
             if (index < queries.size()) {
                 writeEvent(queries.get(index).createEvent(origin));
             } else {
-                encoder.writeRows(change.effect() instanceof RowChanges rows ? rows : null, change.index(), origin);
+                encoder.writeRows(
+                        change.effect() instanceof RowChanges rows ? rows : null, change.index(), origin, isVersion5);
             }
         }
     }

@@ -9,13 +9,16 @@ import io.quorate.schema.Collation;
 import io.quorate.schema.Column;
 import io.quorate.schema.ColumnDefault;
 import io.quorate.schema.DatabaseDefinition;
+import io.quorate.schema.TableChange;
 import io.quorate.schema.TableDefinition;
 import io.quorate.schema.value.Text;
 import io.quorate.schema.value.ValueFormat;
 import io.quorate.sql.metadata.DefinitionFormatter;
 import io.quorate.store.catalog.CatalogChange;
+import io.quorate.store.catalog.CatalogTransition;
 import io.quorate.transaction.InternalDatabase;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,10 +31,10 @@ final class DdlQueries {
     private DdlQueries() {}
 
     /** Returns at most {@link CatalogTransition#countStatements} statements, and none for what clients do not see. */
-    static List<Query> listQueries(SchemaChange change) {
+    static List<Query> listQueries(SchemaChange change, boolean isVersion5) {
         Stream<Query> queries;
         if (change.steps().isEmpty()) {
-            queries = AlterQuery.findQuery(change).stream();
+            queries = CutOverQueries.listQueries(change, isVersion5).stream();
         } else {
             queries = switch (change.steps().getFirst()) {
                 case CatalogChange.DropDatabase(String name) ->
@@ -46,28 +49,31 @@ final class DdlQueries {
                             change.addedTables().stream().map(table -> describeCreation(table, change)));
             };
         }
-        return Stream.of(describeWidenedKeys(change, true), queries, describeWidenedKeys(change, false))
+        List<TableChange> children = new ArrayList<>(change.dependents());
+        if (isVersion5 && change.steps().stream().anyMatch(CatalogChange.RenameTable.class::isInstance)) {
+            for (int index = 0; index < change.removedTables().size(); index++) {
+                children.add(new TableChange(
+                        change.removedTables().get(index), change.addedTables().get(index)));
+            }
+        }
+        return Stream.of(describeWidenedKeys(children, true), queries, describeWidenedKeys(children, false))
                 .flatMap(Function.identity())
                 .filter(query -> !query.database().equals(InternalDatabase.NAME))
                 .toList();
     }
 
     /** MySQL lacks a foreign key while it {@link ForeignKey#isWidened}. Drops the keys that become {@code widened}, or adds those that stop being so. */
-    private static Stream<Query> describeWidenedKeys(SchemaChange change, boolean widened) {
-        return change.dependents().stream()
-                .flatMap(child -> child.target().foreignKeys().stream()
-                        .filter(key -> key.isWidened() == widened
-                                && child.source()
-                                                .findForeignKey(key.name())
-                                                .orElseThrow()
-                                                .isWidened()
-                                        != widened)
-                        .map(key -> new Query(
-                                "ALTER TABLE " + formatName(child.target())
-                                        + (widened
-                                                ? " DROP FOREIGN KEY " + quoteIdentifier(key.name())
-                                                : " ADD " + key.toSql(child.target())),
-                                child.target().database())));
+    private static Stream<Query> describeWidenedKeys(List<TableChange> children, boolean widened) {
+        return children.stream().flatMap(child -> {
+            TableDefinition table = widened ? child.source() : child.target();
+            return CatalogTransition.listWideningChanges(child).entrySet().stream()
+                    .filter(key -> key.getValue().isWidened() == widened)
+                    .map(key -> widened
+                            ? " DROP FOREIGN KEY "
+                                    + quoteIdentifier(key.getKey().name())
+                            : " ADD " + key.getValue().toSql(table))
+                    .map(clause -> new Query("ALTER TABLE " + formatName(table) + clause, table.database()));
+        });
     }
 
     /** Returns {@code table} with the defaults and foreign keys that a statement for MySQL must print. */
@@ -138,6 +144,8 @@ final class DdlQueries {
     private static Query describeRenames(SchemaChange change) {
         Map<Long, TableDefinition> tables = new HashMap<>();
         change.removedTables().forEach(table -> tables.put(table.id(), table));
+        // A child that ends with its old name is a dependent.
+        change.dependents().forEach(child -> tables.put(child.source().id(), child.source()));
         StringJoiner text = new StringJoiner(", ", "RENAME TABLE ", "");
         for (CatalogChange step : change.steps()) {
             CatalogChange.RenameTable rename = (CatalogChange.RenameTable) step;

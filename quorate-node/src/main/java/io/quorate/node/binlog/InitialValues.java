@@ -1,10 +1,14 @@
 package io.quorate.node.binlog;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import io.quorate.schema.Column;
 import io.quorate.schema.ColumnDefault;
 import io.quorate.schema.ColumnType;
 import io.quorate.schema.TypeKind;
+import io.quorate.schema.value.Binary;
 import io.quorate.schema.value.Temporals;
+import io.quorate.schema.value.Text;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;
@@ -41,10 +45,33 @@ final class InitialValues {
      * Returns a value of NOW() that reproduces the initial values of {@code columns}, or null if none depends on it. Each
      * value is the start time truncated to the precision of its column, so the latest one fits all.
      */
-    static @Nullable Instant findStartTime(List<Column> columns, ZoneId zone) {
+    static @Nullable Instant findStartTime(List<Column> addedColumns, ZoneId zone, boolean isVersion5) {
+        List<Column> columns = addedColumns.stream()
+                .map(column -> decodeInitialValue(column, isVersion5))
+                .toList();
+        // A FLOAT can round the time up, so it counts only if no other column has one.
+        Instant exactTime = findCommonTime(
+                columns.stream()
+                        .filter(column -> !isVersion5 || column.type().kind() != TypeKind.FLOAT)
+                        .toList(),
+                zone);
+        return exactTime != null ? exactTime : findCommonTime(columns, zone);
+    }
+
+    private static @Nullable Instant findCommonTime(List<Column> columns, ZoneId zone) {
         Instant datedTime = findLatestTime(
                 columns.stream().filter(column -> column.type().kind() != TypeKind.TIME), zone, EARLIEST_START_TIME);
         return findLatestTime(columns.stream(), zone, datedTime == null ? EARLIEST_START_TIME : datedTime);
+    }
+
+    /** Turns the bytes of a time into the text or number that they hold. Release 0.3.0 has no event for such a UNIX_TIMESTAMP. */
+    private static Column decodeInitialValue(Column column, boolean isVersion5) {
+        if (column.initialValue() instanceof Binary binary
+                && column.defaultValue() instanceof ColumnDefault.Call call
+                && (isVersion5 || call.function() == ColumnDefault.Function.UNIX_TIMESTAMP)) {
+            return column.withInitialValue(Text.of(new String(binary.bytes(), US_ASCII).replace("\0", "")));
+        }
+        return column;
     }
 
     private static @Nullable Instant findLatestTime(Stream<Column> columns, ZoneId zone, Instant earliestTime) {

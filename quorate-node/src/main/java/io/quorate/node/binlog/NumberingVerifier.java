@@ -10,6 +10,7 @@ import io.quorate.node.changes.RowChanges;
 import io.quorate.node.changes.SchemaChange;
 import io.quorate.schema.RowIdColumn;
 import io.quorate.schema.RowNumberColumn;
+import io.quorate.schema.TableChange;
 import io.quorate.schema.TableDefinition;
 import io.quorate.schema.codec.KeyCodec;
 import io.quorate.schema.codec.RowCodec;
@@ -19,6 +20,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,7 +61,10 @@ final class NumberingVerifier {
                             .checkLog(
                                     source,
                                     gate,
-                                    change.transition().removedTables().getFirst(),
+                                    change.transition().removedTables().stream()
+                                            .filter(layout -> layout.tableId() == table.id())
+                                            .findFirst()
+                                            .orElseThrow(),
                                     index,
                                     progress)) {
                 throw new SqlException(
@@ -108,7 +113,9 @@ final class NumberingVerifier {
                 });
             // Rows that an earlier layout has numbered are not in the checked range.
             case SchemaChange schemaChange ->
-                isConsecutive &= schemaChange.removedTables().stream()
+                isConsecutive &= Stream.concat(
+                                schemaChange.removedTables().stream(),
+                                schemaChange.dependents().stream().map(TableChange::source))
                         .noneMatch(earlier -> earlier.id() == table.id()
                                 && earlier.findColumnById(
                                                 table.columns().getLast().id())

@@ -5,6 +5,7 @@ import io.quorate.mysql.PacketWriter;
 import io.quorate.node.changes.RowChanges;
 import io.quorate.schema.Column;
 import io.quorate.schema.ColumnType;
+import io.quorate.schema.RowIdColumn;
 import io.quorate.schema.TableDefinition;
 import io.quorate.schema.codec.IndexKeyEncoder;
 import io.quorate.schema.codec.RowCodec;
@@ -26,6 +27,7 @@ final class TableEncoder {
     private final RowCodec codec;
     private final IndexKeyEncoder keys;
     private final int[] uniqueIndexNumbers;
+    private final boolean isKeyless;
     private final ByteWriter key = new ByteWriter();
 
     TableEncoder(RowChanges.Table table) {
@@ -37,6 +39,7 @@ final class TableEncoder {
         types = definition.declaredColumns().stream().map(Column::type).toArray(ColumnType[]::new);
         includedColumns = TableMap.encodeBitmap(types.length, _ -> true);
         codec = new RowCodec(definition);
+        isKeyless = RowIdColumn.isIn(definition);
         keys = new IndexKeyEncoder(definition);
         uniqueIndexNumbers = IntStream.range(1, definition.indexes().size())
                 .filter(number -> definition.indexes().get(number).unique())
@@ -77,6 +80,11 @@ final class TableEncoder {
 
     boolean hasUniqueSecondaryIndex() {
         return uniqueIndexNumbers.length > 0;
+    }
+
+    /** Without a key, MySQL updates the rows of an event in the order of its scan, in which a unique value may not be free yet. */
+    boolean hasUnorderedUpdates() {
+        return isKeyless && hasUniqueSecondaryIndex();
     }
 
     /** Returns a hash of each unique secondary key that {@code image} has and {@code otherImage} lacks. */

@@ -27,6 +27,7 @@ final class TransactionEncoder {
     private final PacketWriter rowEvent = new PacketWriter();
     private Event.Origin origin = NO_ORIGIN;
     private Event.Type rowEventType = Event.Type.WRITE_ROWS;
+    private boolean separatesUnorderedUpdates;
 
     /** The table of {@link #rowEvent}. Each run of rows of one table is a statement. */
     private CatalogTransition.@Nullable TableLayout currentLayout;
@@ -36,8 +37,9 @@ final class TransactionEncoder {
     }
 
     /** Writes a transaction without rows if {@code changes} is null or has none that clients see. */
-    void writeRows(@Nullable RowChanges changes, long logIndex, Event.Origin commit) {
+    void writeRows(@Nullable RowChanges changes, long logIndex, Event.Origin commit, boolean isVersion5) {
         origin = commit;
+        separatesUnorderedUpdates = isVersion5;
         output.accept(BEGIN.withOrigin(origin));
         if (changes != null) {
             RowOrder.visitRows(changes, this::getEncoder, this::writeRow);
@@ -84,7 +86,9 @@ final class TransactionEncoder {
 
     private void selectRowEvent(CatalogTransition.TableLayout layout, TableEncoder encoder, Event.Type type) {
         boolean isSameTable = layout.equals(currentLayout);
-        if (isSameTable && type == rowEventType && rowEvent.getLength() < MAX_ROW_EVENT_BYTES) {
+        boolean needsOwnEvent =
+                separatesUnorderedUpdates && type == Event.Type.UPDATE_ROWS && encoder.hasUnorderedUpdates();
+        if (isSameTable && type == rowEventType && !needsOwnEvent && rowEvent.getLength() < MAX_ROW_EVENT_BYTES) {
             return;
         }
         if (currentLayout != null) {

@@ -1,12 +1,15 @@
 package io.quorate.node.binlog;
 
+import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorate.base.SqlException;
 import io.quorate.schema.Collation;
 import io.quorate.schema.Column;
 import io.quorate.schema.TableDefinition;
 import io.quorate.sql.ddl.CreateTable;
 import io.quorate.sql.ddl.DdlParser;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -14,6 +17,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
 
 class InitialValuesTest {
@@ -48,11 +52,58 @@ class InitialValuesTest {
                     .collect(Collectors.joining(", ", "ALTER TABLE t ", ""));
             List<Column> columns = planColumns(sql, startTime, zone);
 
-            assertThat(InitialValues.findStartTime(columns, zone))
+            assertThat(InitialValues.findStartTime(columns, zone, true))
                     .as("%s at %s in %s", sql, startTime, zone)
                     .isNotNull()
                     .satisfies(time -> assertThat(planColumns(sql, time, zone)).isEqualTo(columns));
         }
+    }
+
+    @Test
+    void findsStartTimeForEveryFunctionAndType() {
+        Instant startTime = Instant.parse("2021-03-04T05:06:07.123456Z");
+        ZoneId zone = ZoneId.of("Europe/Berlin");
+        SoftAssertions assertions = new SoftAssertions();
+        int acceptedCount = 0;
+        for (String call : List.of("NOW()", "NOW(6)", "CURDATE()", "UTC_TIMESTAMP()", "UNIX_TIMESTAMP()")) {
+            for (String type :
+                    ("BINARY(30) VARBINARY(30) BLOB CHAR(30) TEXT JSON INT BIGINT DECIMAL(30,6) FLOAT DOUBLE BIT(64) YEAR"
+                                    + " DATE TIME TIME(6) DATETIME TIMESTAMP(6)")
+                            .split(" ", -1)) {
+                String sql = "ALTER TABLE t ADD c %s DEFAULT (%s)".formatted(type, call);
+                List<Column> columns;
+                try {
+                    columns = planColumns(sql, startTime, zone);
+                } catch (SqlException _) {
+                    continue;
+                }
+                acceptedCount++;
+                assertions
+                        .assertThatCode(() -> {
+                            // Without a start time, the replica uses the commit time.
+                            Instant time = requireNonNullElse(
+                                    InitialValues.findStartTime(columns, zone, true),
+                                    startTime.plus(Duration.ofDays(400).plusHours(1)));
+                            assertThat(planColumns(sql, time, zone).getLast().initialValue())
+                                    .isEqualTo(columns.getLast().initialValue());
+                        })
+                        .as(sql)
+                        .doesNotThrowAnyException();
+            }
+        }
+        assertions.assertAll();
+        assertThat(acceptedCount).isGreaterThan(50);
+    }
+
+    @Test
+    void prefersExactColumnToRoundedFloat() {
+        Instant startTime = Instant.ofEpochSecond(1_700_000_127);
+        List<Column> columns = planColumns(
+                "ALTER TABLE t ADD a FLOAT DEFAULT (UNIX_TIMESTAMP()), ADD b DATETIME DEFAULT NOW()",
+                startTime,
+                ZoneOffset.UTC);
+
+        assertThat(InitialValues.findStartTime(columns, ZoneOffset.UTC, true)).isEqualTo(startTime);
     }
 
     private static List<Column> planColumns(String sql, Instant startTime, ZoneId zone) {

@@ -7,10 +7,13 @@ import io.quorate.base.ByteWriter;
 import io.quorate.schema.DatabaseDefinition;
 import io.quorate.schema.DefinitionCodec;
 import io.quorate.schema.ForeignKey;
+import io.quorate.schema.TableChange;
 import io.quorate.schema.TableDefinition;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,12 +39,17 @@ public record CatalogTransition(
      * @param zone the time zone of its conversions
      * @param autoIncrement its AUTO_INCREMENT option, or 0
      */
-    public record CutOver(ZoneId zone, long autoIncrement) {}
+    public record CutOver(ZoneId zone, long autoIncrement, CutOverSplit split) {
+        public CutOver(ZoneId zone, long autoIncrement) {
+            this(zone, autoIncrement, CutOverSplit.NONE);
+        }
+    }
 
     /**
      * The removed and added tables in which only foreign keys have followed their parents.
      *
-     * @param statementCount the number of those keys whose {@link ForeignKey#isWidened} has changed
+     * @param statementCount the number of those keys whose {@link ForeignKey#isWidened} has changed. From group version 5
+     *     on, it includes the keys of the tables that a RENAME TABLE has renamed.
      */
     public record Dependents(List<Long> tableIds, int statementCount) {
         static final Dependents NONE = new Dependents(List.of(), 0);
@@ -50,35 +58,56 @@ public record CatalogTransition(
     /** Identifies one definition of a table, as the header of a write entry does. */
     public record TableLayout(long tableId, long layoutVersion) {}
 
-    public static CatalogTransition compareCatalogs(Catalog previous, Catalog next, @Nullable CutOver cutOver) {
-        return new CatalogTransition(
-                subtractDatabases(previous, next),
-                subtractDatabases(next, previous),
-                subtractTables(previous, next),
-                subtractTables(next, previous),
-                cutOver,
-                findDependents(previous, next));
-    }
-
-    private static Dependents findDependents(Catalog previous, Catalog next) {
-        List<Long> tableIds = new ArrayList<>();
+    public static CatalogTransition compareCatalogs(
+            Catalog previous, Catalog next, @Nullable CutOver cutOver, boolean isVersion5) {
+        List<TableLayout> removedTables = subtractTables(previous, next);
+        List<Long> dependentIds = new ArrayList<>();
+        List<TableChange> otherChanges = new ArrayList<>();
         int statementCount = 0;
-        for (TableLayout layout : subtractTables(previous, next)) {
+        for (TableLayout layout : removedTables) {
             TableDefinition source = requireNonNull(previous.findTable(layout.tableId()));
             TableDefinition target = next.findTable(layout.tableId());
-            if (target != null && !target.equals(source) && omitParents(target).equals(omitParents(source))) {
-                tableIds.add(layout.tableId());
-                for (ForeignKey key : target.foreignKeys()) {
-                    statementCount += key.isWidened()
-                                    == source.findForeignKey(key.name())
-                                            .orElseThrow()
-                                            .isWidened()
-                            ? 0
-                            : 1;
+            if (target != null) {
+                TableChange change = new TableChange(source, target);
+                boolean isDependent =
+                        !target.equals(source) && omitParents(target).equals(omitParents(source));
+                if (isDependent) {
+                    dependentIds.add(layout.tableId());
+                } else {
+                    otherChanges.add(change);
+                }
+                if (isDependent || (isVersion5 && cutOver == null)) {
+                    statementCount += listWideningChanges(change).size();
                 }
             }
         }
-        return new Dependents(List.copyOf(tableIds), statementCount);
+        return new CatalogTransition(
+                subtractDatabases(previous, next),
+                subtractDatabases(next, previous),
+                removedTables,
+                subtractTables(next, previous),
+                isVersion5 && cutOver != null && !otherChanges.isEmpty()
+                        ? new CutOver(
+                                cutOver.zone(),
+                                cutOver.autoIncrement(),
+                                CutOverSplit.planSplit(
+                                        otherChanges.getFirst(), cutOver.zone(), !dependentIds.isEmpty()))
+                        : cutOver,
+                new Dependents(List.copyOf(dependentIds), statementCount));
+    }
+
+    /** Maps each foreign key whose {@link ForeignKey#isWidened} changes from its source form to its target form, in the order of the names. */
+    public static Map<ForeignKey, ForeignKey> listWideningChanges(TableChange change) {
+        Map<ForeignKey, ForeignKey> changes = new LinkedHashMap<>();
+        for (ForeignKey key : change.source().foreignKeys()) {
+            change.target()
+                    .findForeignKey(key.followRename(
+                                    change.source().name(), change.target().name())
+                            .name())
+                    .filter(changed -> changed.isWidened() != key.isWidened())
+                    .ifPresent(changed -> changes.put(key, changed));
+        }
+        return changes;
     }
 
     private static TableDefinition omitParents(TableDefinition table) {
@@ -90,6 +119,7 @@ public record CatalogTransition(
     public int countStatements() {
         int dependentCount = dependents.tableIds().size();
         return dependents.statementCount()
+                + (cutOver == null ? 0 : cutOver.split().countAdditionalStatements())
                 + (removedTables.size() == dependentCount
                         ? Math.max(1, addedDatabases.size() + addedTables.size() - dependentCount)
                         : 1);
@@ -120,7 +150,7 @@ public record CatalogTransition(
                 writer.writeVarLong(layout.layoutVersion());
             });
         }
-        if (!dependents.tableIds().isEmpty()) {
+        if (!dependents.equals(Dependents.NONE)) {
             writer.writeByte(DEPENDENTS_MARKER);
             writer.writeList(dependents.tableIds(), writer::writeVarLong);
             writer.writeVarInt(dependents.statementCount());
@@ -128,6 +158,9 @@ public record CatalogTransition(
         if (cutOver != null) {
             writer.writeString(cutOver.zone().getId());
             writer.writeVarLong(cutOver.autoIncrement());
+            if (!cutOver.split().equals(CutOverSplit.NONE)) {
+                writer.writeVarInt(cutOver.split().encodeFlags());
+            }
         }
         return writer.toByteArray();
     }
@@ -143,9 +176,15 @@ public record CatalogTransition(
             reader.skip(1);
             dependents = new Dependents(reader.readList(reader::readVarLong), reader.readVarInt());
         }
-        CutOver cutOver =
-                reader.hasRemaining() ? new CutOver(ZoneId.of(reader.readString()), reader.readVarLong()) : null;
+        CutOver cutOver = reader.hasRemaining() ? readCutOver(reader) : null;
         return new CatalogTransition(removedDatabases, addedDatabases, removedTables, addedTables, cutOver, dependents);
+    }
+
+    private static CutOver readCutOver(ByteReader reader) {
+        return new CutOver(
+                ZoneId.of(reader.readString()),
+                reader.readVarLong(),
+                reader.hasRemaining() ? CutOverSplit.decodeFlags(reader.readVarInt()) : CutOverSplit.NONE);
     }
 
     private static List<DatabaseDefinition> readDatabases(ByteReader reader) {
