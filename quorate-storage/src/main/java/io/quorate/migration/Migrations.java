@@ -55,6 +55,16 @@ public final class Migrations {
                 .toList();
     }
 
+    /** Returns {@link #listQueue} and the completed changes that have overtaken its head, in submission order. */
+    public List<Migration> listQueueWithOvertakingChanges(long tableId) {
+        return all.stream()
+                .filter(migration -> migration.spec().tableId() == tableId)
+                .dropWhile(Migration::isFinished)
+                .filter(migration -> !(migration.stage() instanceof Stage.RolledBack))
+                .flatMap(summary -> findById(summary.getId()).stream())
+                .toList();
+    }
+
     /** Returns the layouts that the running migrations build. */
     public List<TableDefinition> listTargets() {
         return listUnfinished().stream()

@@ -184,6 +184,33 @@ class AlterStatementIT {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            MODIFY zip VARCHAR(30) NOT NULL DEFAULT '1', FORCE | ALTER zip SET DEFAULT '2' | COLUMN_DEFAULT   | 1
+            MODIFY zip VARCHAR(30) NOT NULL FIRST, FORCE       | ADD color INT FIRST       | ORDINAL_POSITION | 1
+            """)
+    void queuesTheTextOfAMigrationThatAnOvertakingOneUndoes(
+            String change, String overtakingChange, String property, String expectedValue) throws Exception {
+        MigratingTable table = new MigratingTable(CLUSTER);
+        table.startMigration(change, POSTPONE);
+        table.waitUntilAllNodesAreReady();
+        table.executeSql("ALTER TABLE items " + overtakingChange);
+        try (Connection connection = table.connectToPrimary()) {
+            Future<Integer> errorCode = startStatement(connection, "ALTER TABLE items " + change);
+            waitForAlterSession(table);
+
+            table.runControl("complete", "--wait").assertExitCode(0);
+
+            assertThat(errorCode.get()).isNull();
+            assertThat(
+                            queryColumn(
+                                    connection,
+                                    "SELECT " + property + " FROM information_schema.COLUMNS"
+                                            + " WHERE TABLE_SCHEMA = DATABASE() AND TABLE_NAME = 'items' AND COLUMN_NAME = 'zip'"))
+                    .containsExactly(expectedValue);
+        }
+    }
+
     @Test
     void reservesTheCheckNamesOfARunningMigration() throws Exception {
         String check = "CONSTRAINT positive CHECK (price >= 0)";

@@ -104,9 +104,12 @@ final class AlterStatements {
                                     other.zone().getId().equals("Z") ? "+00:00" : other.zone(),
                                     other.defaultDatabase()));
         }
-        List<Migration> queue = current.listQueue(table.id());
+        List<Migration> queue = current.listQueueWithOvertakingChanges(table.id());
+        // An overtaking change amends the source of the running plan, so only the first one's plan has the original.
         TableDefinition layout = queue.stream()
+                .filter(Migration::isFinished)
                 .findFirst()
+                .or(() -> queue.stream().findFirst())
                 .flatMap(Migration::findPlan)
                 .map(MigrationPlan::source)
                 .orElse(table);
