@@ -71,7 +71,7 @@ final class StatusReader {
     }
 
     private NodeStatus.Resources measureResources(ReplicationStatus replication) {
-        File disk = node.config().dataDirectory().toFile();
+        File disk = node.diskMeter().selectFullerDirectory();
         // As in df, blocks that are reserved for other users do not count toward the size.
         long usableBytes = disk.getUsableSpace();
         long usedBytes = disk.getTotalSpace() - disk.getFreeSpace();

@@ -72,6 +72,17 @@ public final class DiskMeter {
                 .anyMatch(directory -> measureSpace(directory).isBelow(FileSystemSpace.Threshold.GROWTH));
     }
 
+    /** Returns the directory of the tables or of the log, whichever has the smaller part of its file system free. */
+    public File selectFullerDirectory() {
+        return measureFreeFraction(logDirectory) < measureFreeFraction(tablesDirectory)
+                ? logDirectory
+                : tablesDirectory;
+    }
+
+    private static double measureFreeFraction(File directory) {
+        return (double) directory.getUsableSpace() / directory.getTotalSpace();
+    }
+
     /** Returns the free space that compactions may take. The rest is for the log and for flushes. */
     long measureCompactionSpace() {
         return measureSpace(tablesDirectory).getBytesAbove(FileSystemSpace.Threshold.DELETIONS);
