@@ -324,7 +324,7 @@ public final class Node implements AutoCloseable {
         migrations.start();
         resources.register(imports);
         resources.register(binaryLog).start();
-        resources.register(archive).start(routes, registry);
+        resources.register(archive).start(routes, registry, engine);
         startSqlListener(engine, accounts, identity, routes);
         startAdminServer(
                 routes, checks, createAdminDependencies(checks, migrations, disk, imports, identity, eventReplicator));

@@ -45,7 +45,7 @@ final class ArchiveSecrets {
             names = "--s3-options-file",
             paramLabel = "FILE",
             description =
-                    "Lines NAME=VALUE with endpoint, region, access_key_id and secret_access_key (default: archive-s3 in the credentials directory, or else the AWS_* variables).")
+                    "Lines NAME=VALUE with endpoint, region, access_key_id and secret_access_key (default: archive-s3 in the credentials directory, the AWS_* variables, or the file that enabled the location).")
     private @Nullable Path s3OptionsFile;
 
     Path getKeyFile(ClusterConfig cluster) {
@@ -93,7 +93,7 @@ final class ArchiveSecrets {
 
     private ArchiveAccess createAccess(ClusterConfig cluster, String location, String key) {
         return new ArchiveAccess(
-                location, key, location.startsWith(ArchiveAccess.S3_SCHEME) ? readS3Options(cluster) : null);
+                location, key, location.startsWith(ArchiveAccess.S3_SCHEME) ? readS3Options(cluster, location) : null);
     }
 
     /** Makes a directory absolute, because the nodes have other working directories. */
@@ -113,11 +113,24 @@ final class ArchiveSecrets {
         }
     }
 
-    private ArchiveAccess.S3Options readS3Options(ClusterConfig cluster) {
-        Path file = s3OptionsFile != null
-                ? s3OptionsFile
-                : cluster.credentialsDirectory().resolve("archive-s3");
-        if (s3OptionsFile == null && Files.notExists(file)) {
+    /** Lets the commands that read {@code location} omit {@code --s3-options-file}. */
+    void saveS3OptionsPath(ClusterConfig cluster, String location) {
+        if (s3OptionsFile != null) {
+            LocationFiles.writeS3OptionsPath(cluster, location, s3OptionsFile.toAbsolutePath());
+        }
+    }
+
+    private Optional<Path> findS3OptionsFile(ClusterConfig cluster, String location) {
+        return Optional.ofNullable(s3OptionsFile)
+                .or(() -> Optional.of(cluster.credentialsDirectory().resolve("archive-s3"))
+                        .filter(path -> !Files.notExists(path)))
+                .or(() -> LocationFiles.findS3OptionsPath(cluster, location)
+                        .filter(_ -> System.getenv(VARIABLES_BY_OPTION.get("endpoint")) == null));
+    }
+
+    private ArchiveAccess.S3Options readS3Options(ClusterConfig cluster, String location) {
+        Path file = findS3OptionsFile(cluster, location).orElse(null);
+        if (file == null) {
             return createS3Options(
                     name -> System.getenv(VARIABLES_BY_OPTION.get(name)),
                     name -> "set %s, or pass --s3-options-file".formatted(VARIABLES_BY_OPTION.get(name)));

@@ -59,6 +59,7 @@ final class EnableCommand extends SettingsCommand {
         changeGroups("enabled", group -> {
             client.callPrimary(group, ArchiveApi.ENABLE, request, getTimeout());
             LocationFiles.writeLocation(getCluster(), group.name(), target);
+            secrets.saveS3OptionsPath(getCluster(), target);
             if (waits) {
                 waitUntilRestorable(group, deadline);
             }

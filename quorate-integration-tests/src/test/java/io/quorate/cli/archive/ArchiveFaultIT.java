@@ -1,7 +1,9 @@
 package io.quorate.cli.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.quorate.cli.Main;
 import io.quorate.cluster.NodeConfig;
 import io.quorate.cluster.admin.archive.ArchiveAccess;
 import io.quorate.node.archive.format.Archive;
@@ -14,15 +16,23 @@ import io.quorate.testing.CommandResult;
 import io.quorate.testing.Polling;
 import io.quorate.testing.SqlAssertions;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -256,6 +266,33 @@ class ArchiveFaultIT {
                     .allMatch(segment ->
                             SegmentCodec.readChanges(objects, segment).size() < tableCount * transactionCount);
         }
+    }
+
+    @Test
+    void restoresATableOnlyAfterTheGlobalReadLockHasEnded() throws Exception {
+        try (Connection holder = cluster.connectToPrimary(GROUP);
+                ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            SqlAssertions.executeSql(holder, "FLUSH TABLES WITH READ LOCK");
+            StringWriter progress = new StringWriter();
+            Future<Integer> exitCode = executor.submit(() -> Main.createCommandLine()
+                    .setErr(new PrintWriter(progress, true))
+                    .execute(
+                            "archive",
+                            "restore",
+                            GROUP,
+                            "--until=latest",
+                            "--table=shop.items",
+                            "--as=shop.copy",
+                            "--cluster=" + cluster.getConfig().file()));
+            Polling.waitUntil("the replay has ended", () -> progress.toString().contains("replay entries="));
+
+            assertThatThrownBy(() -> exitCode.get(3, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+            assertThat(SqlAssertions.queryColumn(holder, "SHOW TABLES FROM shop"))
+                    .containsExactly("items");
+            SqlAssertions.executeSql(holder, "UNLOCK TABLES");
+            assertThat(exitCode.get()).as("%s", progress).isZero();
+        }
+        assertThat(archive.readTable("shop.copy")).isEqualTo(archive.readTable("shop.items"));
     }
 
     @Test

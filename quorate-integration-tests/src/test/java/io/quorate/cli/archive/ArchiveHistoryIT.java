@@ -56,6 +56,8 @@ class ArchiveHistoryIT {
                         .mapToObj(id -> "(%d, %1$d, 'confidential %1$d')".formatted(id))
                         .collect(Collectors.joining(", ", "INSERT INTO shop.items VALUES ", "")));
         archive.runCommand("enable", "--to=" + server.getLocation(), "--wait").assertExitCode(0);
+        // The later commands find the options file themselves.
+        archive = new ArchiveFixture(cluster);
         recordHistory();
         List<String> rowsBeforeDeletion = archive.readTable(table);
         cluster.executeSql(GROUP, "UPDATE " + table + " SET amount = -1", "DROP TABLE " + table);

@@ -15,6 +15,7 @@ import io.quorate.cluster.security.TokenCipher;
 import io.quorate.commit.CommitService;
 import io.quorate.node.archive.format.Archive;
 import io.quorate.node.migration.PrimaryRequests;
+import io.quorate.sql.session.SqlEngine;
 import io.quorate.store.GroupVersion;
 import io.quorate.store.payload.RetentionHold;
 import java.time.Duration;
@@ -48,7 +49,7 @@ public final class ArchiveService implements AutoCloseable {
                 host, () -> host.openArchive(openAccess(getSettings())), () -> record.findSettings() != null);
     }
 
-    public void start(HttpRoutes routes, PrometheusRegistry registry) {
+    public void start(HttpRoutes routes, PrometheusRegistry registry, SqlEngine engine) {
         host.network()
                 .serveRequests(
                         BaseBackupWriter.SERVICE,
@@ -70,7 +71,7 @@ public final class ArchiveService implements AutoCloseable {
                 _ -> PrimaryRequests.runOnPrimary(host.commits(), epoch -> changeSettings(epoch, null)));
         routes.addEndpoint(ArchiveApi.STATUS, _ -> PrimaryRequests.runOnPrimary(host.commits(), _ -> readStatus()));
         routes.addEndpoint(ArchiveApi.FLUSH, _ -> PrimaryRequests.runOnPrimary(host.commits(), _ -> flushLog()));
-        new TableLoader(host).registerRoutes(routes);
+        new TableLoader(host, engine).registerRoutes(routes);
         GaugeWithCallback.builder()
                 .name("quorate_archive_lag_seconds")
                 .help("On the primary of an archived group: the time since which the archive may lack entries")

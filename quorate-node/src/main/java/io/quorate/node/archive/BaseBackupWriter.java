@@ -24,7 +24,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -45,8 +44,6 @@ final class BaseBackupWriter {
 
     record Response(boolean finished, @Nullable String error) {}
 
-    private record Job(Request request, CompletableFuture<Response> result) {}
-
     private final ArchiveHost host;
     private final Supplier<Archive> archiveOpener;
     private final BooleanSupplier isEnabled;
@@ -55,7 +52,8 @@ final class BaseBackupWriter {
     /** By name. Lets the attempt after a failure continue. Confined to the thread of the running job. */
     private final Map<String, BaseManifest.StoredFile> uploadedFiles = new HashMap<>();
 
-    private @Nullable Job job;
+    private final BackupJobs jobs = new BackupJobs(this::runJob, System::nanoTime);
+
     private volatile boolean isClosed;
 
     BaseBackupWriter(ArchiveHost host, Supplier<Archive> archiveOpener, BooleanSupplier isEnabled) {
@@ -66,19 +64,8 @@ final class BaseBackupWriter {
         Directories.deleteRecursively(checkpointDirectory);
     }
 
-    synchronized Response answerRequest(Request request) {
-        if (job == null || (job.result().isDone() && !job.request().equals(request))) {
-            job = new Job(
-                    request,
-                    CompletableFuture.supplyAsync(
-                            () -> runJob(request),
-                            task -> Thread.ofPlatform()
-                                    .name("archive-backup")
-                                    .daemon()
-                                    .start(task)));
-        }
-        Response running = new Response(false, null);
-        return job.request().equals(request) ? job.result().getNow(running) : running;
+    Response answerRequest(Request request) {
+        return jobs.answerRequest(request);
     }
 
     /** The checkpoint keeps compacted files on the disk, also while an upload hangs. Call it regularly. */
@@ -110,6 +97,7 @@ final class BaseBackupWriter {
     }
 
     private void checkEligible(long groupId) {
+        jobs.recordProgress();
         NodeEligibility eligibility = host.conditions().getEligibility();
         boolean isPrimary = host.commits().getWritableEpoch() != CommitService.NO_EPOCH;
         String refusal = null;
@@ -133,6 +121,7 @@ final class BaseBackupWriter {
         checkEligible(groupId);
         archive.checkDescriptor();
         loadUploadedFiles(archive, groupId);
+        jobs.recordProgress();
         StoreCheckpoint checkpoint = host.store()
                 .createCheckpoint(Files.createDirectories(checkpointDirectory).resolve("checkpoint"));
         ObjectName.Base name = new ObjectName.Base(
@@ -140,6 +129,7 @@ final class BaseBackupWriter {
         if (checkpoint.hasStagedWrites()) {
             throw OperationException.ofRefusal("it was left out of a cut-over, and has not finished its build");
         }
+        jobs.recordProgress();
         List<BaseManifest.StoredFile> files = new ArrayList<>();
         List<Path> newFiles = new ArrayList<>();
         for (Path file : Directories.listChildren(checkpoint.directory())) {
@@ -217,6 +207,7 @@ final class BaseBackupWriter {
                     host.ioBudget().acquireBytes(IoBudget.Kind.READ, count);
                     input.readFully(bytes, offset, count);
                     offset += count;
+                    jobs.recordProgress();
                 }
                 archive.writeObject(part, ByteBuffer.wrap(bytes));
                 remainingBytes -= bytes.length;

@@ -12,6 +12,7 @@ import io.quorate.commit.CommitService;
 import io.quorate.node.migration.PrimaryRequests;
 import io.quorate.schema.DefinitionCodec;
 import io.quorate.schema.TableDefinition;
+import io.quorate.sql.session.SqlEngine;
 import io.quorate.store.ReadView;
 import io.quorate.store.Store;
 import io.quorate.store.catalog.Catalog;
@@ -21,12 +22,17 @@ import io.quorate.store.check.TableContent;
 import io.quorate.store.payload.CatalogEntry;
 import io.quorate.store.payload.WriteEntryBuilder;
 import io.quorate.transaction.InternalDatabase;
+import io.quorate.transaction.TableHold;
+import io.quorate.transaction.WriteGate;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /**
  * On the primary: writes the row images of a restored table into a staging table, which gets its name only once it equals the
@@ -35,13 +41,18 @@ import java.util.UUID;
 final class TableLoader {
     private static final int MAX_NAME_LENGTH = 64;
 
+    /** Below the timeout of a request, so that the command gets the cause. */
+    private static final Duration LOCK_WAIT_TIMEOUT = Duration.ofSeconds(50);
+
     private final ArchiveHost host;
     private final Store store;
+    private final SqlEngine engine;
 
     /** The received parts of a large batch, by table id. */
     private final Map<Long, ByteWriter> partialBatches = new HashMap<>();
 
-    TableLoader(ArchiveHost host) {
+    TableLoader(ArchiveHost host, SqlEngine engine) {
+        this.engine = engine;
         this.host = host;
         store = host.store();
     }
@@ -119,6 +130,7 @@ final class TableLoader {
         store.createSpareKeyspaces(definition.indexes().size());
         changeCatalog(
                 epoch,
+                WriteGate.NO_TABLE,
                 new CatalogChange.CreateTable(
                         definition.withName(target.database(), stagingName), request.autoIncrement()));
         Catalog catalog = store.getCatalog();
@@ -159,7 +171,7 @@ final class TableLoader {
         }
         byte[] payload = entry.build(null);
         host.commits().reserveDiskSpace(payload, true);
-        host.commitPayload(epoch, payload);
+        commitUnlessLocked(epoch, table.tableId(), () -> payload);
     }
 
     private static TableDefinition getDefinition(Catalog catalog, ArchiveApi.StagingTable table) {
@@ -190,7 +202,10 @@ final class TableLoader {
                     "the staging table differs from the archived one: row_count=%d, expected %d, mismatched indexes=%s"
                             .formatted(content.rows().entryCount(), request.rowCount(), content.mismatchedIndexes()));
         }
-        changeCatalog(epoch, new CatalogChange.RenameTable(table.tableId(), target.database(), target.name()));
+        changeCatalog(
+                epoch,
+                table.tableId(),
+                new CatalogChange.RenameTable(table.tableId(), target.database(), target.name()));
         return Empty.INSTANCE;
     }
 
@@ -198,14 +213,32 @@ final class TableLoader {
         partialBatches.remove(tableId);
         TableDefinition table = store.getCatalog().findTable(tableId);
         if (table != null && table.hasName(target.database(), getStagingName(target))) {
-            changeCatalog(epoch, new CatalogChange.DropTable(tableId));
+            changeCatalog(epoch, tableId, new CatalogChange.DropTable(tableId));
         }
         return Empty.INSTANCE;
     }
 
-    private void changeCatalog(long epoch, CatalogChange change) {
-        host.commitPayload(
+    private void changeCatalog(long epoch, long tableId, CatalogChange change) {
+        commitUnlessLocked(
                 epoch,
-                new CatalogEntry(List.of(change), change.listAffectedTableIds(store.getCatalog()), null).encode());
+                tableId,
+                () -> new CatalogEntry(List.of(change), change.listAffectedTableIds(store.getCatalog()), null)
+                        .encode());
+    }
+
+    /** The hold waits for the sessions' table locks and global read locks, and delays new ones until the entry is applied. */
+    private void commitUnlessLocked(long epoch, long tableId, Supplier<byte[]> payload) {
+        try (TableHold hold = engine.holdCommits(tableId)) {
+            boolean isHeld = hold.getDrained()
+                    .thenApply(_ -> true)
+                    .completeOnTimeout(false, LOCK_WAIT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                    .join();
+            if (!isHeld) {
+                throw OperationException.ofFailure(
+                        "a session has held a table lock or the global read lock for %d s; run the restore again once it has ended"
+                                .formatted(LOCK_WAIT_TIMEOUT.toSeconds()));
+            }
+            host.commitPayload(epoch, payload.get());
+        }
     }
 }

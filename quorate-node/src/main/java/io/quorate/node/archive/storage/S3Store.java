@@ -28,7 +28,8 @@ import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
-import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.http.apache5.Apache5HttpClient;
+import software.amazon.awssdk.http.apache5.ProxyConfiguration;
 import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -51,6 +52,10 @@ final class S3Store implements ObjectStore {
     private final S3Client client;
 
     S3Store(String location, String group, ArchiveAccess.S3Options options) {
+        this(location, group, options, CALL_TIMEOUT);
+    }
+
+    S3Store(String location, String group, ArchiveAccess.S3Options options, Duration callTimeout) {
         Matcher matcher = LOCATION.matcher(location);
         if (!matcher.matches() || (location + "/").matches(".*/\\.\\.?/.*")) {
             throw OperationException.ofInvalidInput(
@@ -59,21 +64,25 @@ final class S3Store implements ObjectStore {
         bucket = matcher.group(1);
         prefix = (matcher.group(2) + "/" + group + "/").substring(1);
         this.options = options;
-        client = createClient(options);
+        client = createClient(options, callTimeout);
     }
 
-    private static S3Client createClient(ArchiveAccess.S3Options options) {
+    private static S3Client createClient(ArchiveAccess.S3Options options, Duration callTimeout) {
         if (options.region().isBlank()
                 || options.accessKeyId().isBlank()
                 || options.secretAccessKey().isBlank()) {
             throw OperationException.ofInvalidInput(
                     "invalid S3 options: region, access_key_id or secret_access_key is empty");
         }
-        UrlConnectionHttpClient.Builder http = UrlConnectionHttpClient.builder()
+        // HttpURLConnection cannot abort a TLS connection while a write to it is blocked.
+        Apache5HttpClient.Builder http = Apache5HttpClient.builder()
                 .connectionTimeout(CONNECT_TIMEOUT)
                 .socketTimeout(SOCKET_TIMEOUT)
-                .proxyConfiguration(
-                        proxy -> proxy.useSystemPropertyValues(false).useEnvironmentVariablesValues(false));
+                .expectContinueEnabled(false)
+                .proxyConfiguration(ProxyConfiguration.builder()
+                        .useSystemPropertyValues(false)
+                        .useEnvironmentVariableValues(false)
+                        .build());
         if (options.authorities() != null) {
             http.tlsTrustManagersProvider(createTrustManagers(options.authorities())::getTrustManagers);
         }
@@ -97,7 +106,7 @@ final class S3Store implements ObjectStore {
                 .serviceConfiguration(service -> service.chunkedEncodingEnabled(false))
                 .overrideConfiguration(configuration -> configuration
                         .defaultProfileFile(ProfileFile.aggregator().build())
-                        .apiCallTimeout(CALL_TIMEOUT))
+                        .apiCallTimeout(callTimeout))
                 .httpClientBuilder(http)
                 .build();
     }

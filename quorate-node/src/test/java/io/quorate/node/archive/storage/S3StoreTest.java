@@ -13,10 +13,13 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.security.KeyStore;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutionException;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AfterEach;
@@ -82,12 +85,7 @@ class S3StoreTest {
     @Test
     void trustsAnHttpsEndpointOnlyWithItsAuthority(@TempDir Path directory) throws Exception {
         KeyStore identity = generateIdentity(directory.resolve("identity.p12"));
-        KeyManagerFactory keys = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
-        keys.init(identity, STORE_PASSWORD.toCharArray());
-        SSLContext context = SSLContext.getInstance("TLS");
-        context.init(keys.getKeyManagers(), null, null);
-        HttpsServer tlsServer = HttpsServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
-        tlsServer.setHttpsConfigurator(new HttpsConfigurator(context));
+        HttpsServer tlsServer = createTlsServer(identity);
         tlsServer.createContext("/", exchange -> {
             exchange.sendResponseHeaders(200, 1);
             exchange.getResponseBody().write(7);
@@ -95,9 +93,7 @@ class S3StoreTest {
         });
         tlsServer.start();
         String tlsEndpoint = "https://127.0.0.1:" + tlsServer.getAddress().getPort();
-        String authority = "-----BEGIN CERTIFICATE-----\n%s\n-----END CERTIFICATE-----\n"
-                .formatted(Base64.getMimeEncoder()
-                        .encodeToString(identity.getCertificate("server").getEncoded()));
+        String authority = formatAuthority(identity);
 
         try (ObjectStore untrusting = openStore("s3://bucket", tlsEndpoint);
                 ObjectStore trusting = openStore("s3://bucket", tlsEndpoint, authority)) {
@@ -107,6 +103,48 @@ class S3StoreTest {
             tlsServer.stop(0);
         }
         assertThatThrownBy(() -> openStore("s3://bucket", tlsEndpoint, "")).hasMessageContaining("ca_file");
+    }
+
+    @Test
+    void abortsAnHttpsUploadThatTheServerStopsReading(@TempDir Path directory) throws Exception {
+        KeyStore identity = generateIdentity(directory.resolve("identity.p12"));
+        HttpsServer tlsServer = createTlsServer(identity);
+        CompletableFuture<Void> testEnd = new CompletableFuture<>();
+        tlsServer.createContext("/", _ -> testEnd.join());
+        tlsServer.start();
+        ArchiveAccess.S3Options options = new ArchiveAccess.S3Options(
+                "https://127.0.0.1:" + tlsServer.getAddress().getPort(),
+                "region-1",
+                "the-key-id",
+                "the-secret",
+                null,
+                formatAuthority(identity));
+
+        try (S3Store store = new S3Store("s3://bucket", "g1", options, Duration.ofSeconds(5))) {
+            assertThat(CompletableFuture.runAsync(() -> store.putObject("name", new byte[32 << 20])))
+                    .failsWithin(Duration.ofSeconds(60))
+                    .withThrowableOfType(ExecutionException.class)
+                    .withMessageContaining("cannot write");
+        } finally {
+            testEnd.complete(null);
+            tlsServer.stop(0);
+        }
+    }
+
+    private static HttpsServer createTlsServer(KeyStore identity) throws Exception {
+        KeyManagerFactory keys = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
+        keys.init(identity, STORE_PASSWORD.toCharArray());
+        SSLContext context = SSLContext.getInstance("TLS");
+        context.init(keys.getKeyManagers(), null, null);
+        HttpsServer tlsServer = HttpsServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
+        tlsServer.setHttpsConfigurator(new HttpsConfigurator(context));
+        return tlsServer;
+    }
+
+    private static String formatAuthority(KeyStore identity) throws Exception {
+        return "-----BEGIN CERTIFICATE-----\n%s\n-----END CERTIFICATE-----\n"
+                .formatted(Base64.getMimeEncoder()
+                        .encodeToString(identity.getCertificate("server").getEncoded()));
     }
 
     private static KeyStore generateIdentity(Path file) throws Exception {
