@@ -9,7 +9,7 @@
 **Fix.** `Temporals.resolveZone` gives the zone's offset at the named instant, as it already did for a `TIMESTAMP` value. Each node converts a migration's rows itself, so that follows
 `ConversionVersion.V5`, which plans name from group version 5 on.
 
-The search for the same mistake found that `ParameterDecoder` ignored the offset of a binary `DATETIME` parameter, which MySQL's C library can send. It now acts as its literal.
+The search for the same mistake found that `ParameterDecoder` ignored the offset of a binary `DATETIME` parameter, which MySQL's C library can send. It now acts as its literal. A model that tested the clients found that too (`parameter-offset-is-dropped`).
 
 MySQL drops the offset when a fraction rounds up to the next second. Quorate keeps the instant.
 

@@ -9,6 +9,8 @@
 **Fix.** `UncommittedRows` charges the trees to the shared pool, outside its headroom. When that refuses, it discards the least recently used tree that the owner's statement is not reading, and gives the scan error 1197 only if none is left.
 Charging the transaction's own account was rejected: other sessions' scans would fail its writes, and the limit of rows would depend on the indexes that it reads.
 
+The first version passed the script with error 1197 at the fourth index: once the pool was down to its headroom, the account refused even the chunks that it already held. The test's trees were too small to show that.
+
 A transaction that alternates between more trees than fit sorts one again for each statement.
 
 **Tests.** `UncommittedRowsTest`.

@@ -21,9 +21,9 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The sorted keys of a transaction's rows take memory from the pool, which has room for two of the four indexes. */
 class UncommittedRowsTest {
-    private static final int ROW_COUNT = 2000;
+    private static final int ROW_COUNT = 6000;
     private static final int INDEX_COUNT = 4;
-    private static final int POOL_CHUNK_COUNT = 64;
+    private static final int POOL_CHUNK_COUNT = 192;
     private static final ScanRange ALL_KEYS = new ScanRange(new byte[0], KeyCodec.getPrefixEnd(new byte[0]), false);
 
     private final Semaphore pool = new Semaphore(POOL_CHUNK_COUNT);

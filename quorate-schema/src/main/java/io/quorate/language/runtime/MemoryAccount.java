@@ -37,6 +37,10 @@ public final class MemoryAccount {
             return true;
         }
 
+        boolean holdsBytes(long bytes) {
+            return bytes / CHUNK_BYTES <= chunkCount;
+        }
+
         @Override
         public void releaseChunks() {
             if (chunkCount > 0) {

@@ -35,7 +35,7 @@ public final class TransactionMemory {
     }
 
     private final class TransactionReservation implements MemoryAccount.Reservation {
-        private final MemoryAccount.Reservation chunks = new MemoryAccount.PoolReservation(pool);
+        private final MemoryAccount.PoolReservation chunks = new MemoryAccount.PoolReservation(pool);
         private final boolean mayUseHeadroom;
         private boolean ownsHeadroom;
 
@@ -45,6 +45,9 @@ public final class TransactionMemory {
 
         @Override
         public boolean growTo(long bytes) {
+            if (chunks.holdsBytes(bytes)) {
+                return true;
+            }
             if (bytes > LARGE_TRANSACTION_BYTES && !ownsHeadroom && pool.availablePermits() < headroomChunkCount) {
                 ownsHeadroom = mayUseHeadroom && isHeadroomTaken.compareAndSet(false, true);
                 if (!ownsHeadroom) {
