@@ -2,10 +2,13 @@ package io.quorate.differential;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.mysql.cj.jdbc.JdbcConnection;
 import io.quorate.testing.ClusterFixture;
 import io.quorate.testing.MysqlServer;
 import io.quorate.testing.SqlAssertions;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -85,6 +88,39 @@ class ExpressionDifferentialIT {
                             result -> assertThat(result.rows())
                                     .containsExactly(List.of("18446744073709551001", "-1", "18446744073709551000")));
         }
+    }
+
+    @Test
+    void keepsSignednessOfParameterFromNestedQuery() throws SQLException {
+        try (Connection quorate = CLUSTER.connectToPrimary("g1")) {
+            SqlAssertions.executeSql(
+                    quorate,
+                    "CREATE DATABASE nested",
+                    "CREATE TABLE nested.t (u INT UNSIGNED)",
+                    "INSERT INTO nested.t VALUES (4000000000)");
+            for (String query : List.of(
+                    "SELECT ? AS v UNION ALL SELECT u FROM nested.t",
+                    "SELECT COALESCE(v, u) FROM nested.t, (SELECT ? AS v) AS d UNION ALL SELECT u FROM nested.t",
+                    "SELECT COALESCE((SELECT ?), u) FROM nested.t UNION ALL SELECT u FROM nested.t")) {
+                try (PreparedStatement statement =
+                        quorate.unwrap(JdbcConnection.class).serverPrepareStatement(query)) {
+                    statement.setLong(1, -1);
+                    assertThat(readFirstColumn(statement)).as(query).containsExactly("-1", "4000000000");
+                    statement.setNull(1, java.sql.Types.BIGINT);
+                    assertThat(readFirstColumn(statement)).as(query).hasSize(2).endsWith("4000000000");
+                }
+            }
+        }
+    }
+
+    private static List<String> readFirstColumn(PreparedStatement statement) throws SQLException {
+        List<String> values = new ArrayList<>();
+        try (ResultSet rows = statement.executeQuery()) {
+            while (rows.next()) {
+                values.add(rows.getString(1));
+            }
+        }
+        return values;
     }
 
     /** PREPARE describes each of these results as signed, which it is for an integer parameter. */

@@ -86,6 +86,13 @@ public final class ParameterBindings {
                 .anyMatch(entry -> !(binding.getContext().getParameter(entry.getKey()) instanceof Number));
     }
 
+    /** Returns whether {@code node} is a placeholder of a prepared statement that is bound as NULL. */
+    public boolean isBoundAsNull(Node node) {
+        return node instanceof Node.Parameter(int index)
+                && arePlaceholders()
+                && binding.getContext().getParameter(index) == null;
+    }
+
     public boolean isBoundAsString(Node node) {
         return node instanceof Node.Parameter(int index)
                 && (binding.getContext().getParameter(index) instanceof Text

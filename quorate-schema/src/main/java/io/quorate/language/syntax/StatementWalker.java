@@ -35,6 +35,23 @@ public final class StatementWalker {
         return walker.hasMatch;
     }
 
+    /** Returns whether the select list of {@code query}, or of one of its derived tables, has a node that passes {@code test}. */
+    public static boolean selectsNode(Statement.Select query, Predicate<Node> test) {
+        return query.items().stream().anyMatch(item -> containsNode(item.expression(), test))
+                || selectsNodeInTable(query.from(), test);
+    }
+
+    /** Like {@link #selectsNode}, for the derived tables and unions of {@code source}. */
+    public static boolean selectsNodeInTable(@Nullable TableSource source, Predicate<Node> test) {
+        return switch (source) {
+            case TableSource.Join join ->
+                selectsNodeInTable(join.left(), test) || selectsNodeInTable(join.right(), test);
+            case TableSource.Derived derived ->
+                derived.branches().stream().anyMatch(branch -> selectsNode(branch, test));
+            case null, default -> false;
+        };
+    }
+
     /** Returns the tables of all queries and writes in {@code statement}, with the target of a write first. */
     public static List<TableReference> listTables(Statement statement) {
         StatementWalker walker = new StatementWalker(_ -> false, _ -> {});

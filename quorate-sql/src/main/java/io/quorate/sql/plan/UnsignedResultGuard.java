@@ -3,9 +3,12 @@ package io.quorate.sql.plan;
 import io.quorate.base.SqlException;
 import io.quorate.language.expression.Conversions;
 import io.quorate.language.expression.Expression;
+import io.quorate.language.expression.ParameterBindings;
 import io.quorate.language.syntax.Node;
 import io.quorate.language.syntax.Statement;
+import io.quorate.language.syntax.StatementWalker;
 import io.quorate.schema.ColumnType;
+import io.quorate.sql.api.ResultColumn;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -14,8 +17,10 @@ import java.util.stream.IntStream;
 final class UnsignedResultGuard {
     private UnsignedResultGuard() {}
 
-    static QueryPlan guardResults(Statement.Select query, QueryPlan plan, PlanningContext planning) {
-        if (!planning.binding().getParameters().changesSignedness()) {
+    static QueryPlan guardResults(Statement.Select query, QueryPlan unguarded, PlanningContext planning) {
+        ParameterBindings parameters = planning.binding().getParameters();
+        QueryPlan plan = selectsNestedNull(query, parameters) ? widenUnsignedColumns(unguarded) : unguarded;
+        if (!parameters.changesSignedness()) {
             return plan;
         }
         int[] positions = IntStream.range(0, plan.outputs().size())
@@ -31,6 +36,27 @@ final class UnsignedResultGuard {
             return Conversions.TRUE;
         });
         return new QueryPlan(plan.columns(), new PlanNode.Filter(plan.rows(), check), plan.outputs());
+    }
+
+    private static boolean selectsNestedNull(Statement.Select query, ParameterBindings parameters) {
+        return StatementWalker.selectsNodeInTable(query.from(), parameters::isBoundAsNull)
+                || query.items().stream()
+                        .anyMatch(item -> item.expression()
+                                .containsNode(node -> node instanceof Node.ScalarSubquery(Statement.Select subquery)
+                                        && StatementWalker.selectsNode(subquery, parameters::isBoundAsNull)));
+    }
+
+    /** An integer parameter in place of the NULL makes such a column signed, so its highest bit must be 0. */
+    private static QueryPlan widenUnsignedColumns(QueryPlan plan) {
+        List<ResultColumn> columns = plan.columns().stream()
+                .map(column -> column.origin() == null
+                                && column.type().unsigned()
+                                && column.type().kind().isInteger()
+                                && !column.type().kind().isBitOrYear()
+                        ? new ResultColumn(column.name(), ColumnType.BIGINT_UNSIGNED, column.nullable(), null)
+                        : column)
+                .toList();
+        return new QueryPlan(columns, plan.rows(), plan.outputs());
     }
 
     private static boolean hasFixedType(Statement.Select query, QueryPlan plan, int position) {

@@ -5,6 +5,7 @@ import io.quorate.base.SqlException;
 import io.quorate.language.runtime.SqlLimits;
 import io.quorate.language.syntax.Node;
 import io.quorate.language.syntax.Statement;
+import io.quorate.language.syntax.StatementWalker;
 import io.quorate.sql.api.PreparedStatement;
 import io.quorate.sql.api.ResultColumn;
 import io.quorate.sql.plan.QueryPlan;
@@ -54,8 +55,7 @@ final class SessionStatement implements PreparedStatement {
             if (execution.getPlan(syntax).root() instanceof QueryPlan query) {
                 columns = query.columns();
                 if (syntax instanceof Statement.Select select
-                        && select.items().stream()
-                                .anyMatch(item -> item.expression().containsNode(Node.Parameter.class::isInstance))) {
+                        && StatementWalker.selectsNode(select, Node.Parameter.class::isInstance)) {
                     adoptIntegerSignedness(select, execution);
                 }
             }
