@@ -126,11 +126,7 @@ final class Aggregation {
     }
 
     boolean isGrouped() {
-        return !groupBy.isEmpty() || hasAggregates();
-    }
-
-    boolean hasAggregates() {
-        return !indexesByCall.isEmpty();
+        return !groupBy.isEmpty() || !indexesByCall.isEmpty();
     }
 
     /** Returns whether input in the order of {@link #listGroupOrder} gives groups in the order of {@code orderBy}. */

@@ -6,6 +6,8 @@ import io.quorate.language.expression.Expression;
 import io.quorate.language.expression.SortKeys;
 import io.quorate.schema.ColumnType;
 import io.quorate.schema.TypeKind;
+import io.quorate.schema.value.Binary;
+import io.quorate.schema.value.Text;
 import io.quorate.sql.access.ConstantCondition;
 import java.util.Arrays;
 import java.util.List;
@@ -95,16 +97,20 @@ public sealed interface PlanNode extends RowSource
 
     /** Keeps the first of the rows that have equal {@code keys}. */
     record Distinct(PlanNode input, List<Expression> keys) implements PlanNode {
-        /** Compares the leading columns, which have {@code types}. */
-        static Distinct of(PlanNode input, List<ColumnType> types, Binding binding) {
+        /** Compares the leading columns, which have {@code types}. If it {@code comparesBytes}, it ignores their collations. */
+        static Distinct of(PlanNode input, List<ColumnType> types, boolean comparesBytes, Binding binding) {
             if (types.stream().anyMatch(type -> type.kind() == TypeKind.JSON)) {
                 binding.recordNeedForJsonTypes();
             }
             return new Distinct(
                     input,
                     IntStream.range(0, types.size())
-                            .mapToObj(position -> SortKeys.createEqualityKey(
-                                    Expression.ofColumn(types.get(position), true, position)))
+                            .mapToObj(position -> Expression.ofColumn(types.get(position), true, position))
+                            .map(column -> comparesBytes && column.getKind().isText()
+                                    ? column.mapValue(
+                                            ColumnType.of(TypeKind.LONGBLOB),
+                                            (text, _) -> new Binary(((Text) text).bytes()))
+                                    : SortKeys.createEqualityKey(column))
                             .toList());
         }
 

@@ -20,6 +20,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Plans a SELECT as a pipeline: scan, group, HAVING, projection, DISTINCT, sort and LIMIT. As in MySQL, the projection comes last where that is possible. */
@@ -28,7 +29,10 @@ public final class QueryPlanner {
     private enum Role {
         OUTERMOST,
         NESTED,
-        /** The subquery of IN, ANY or ALL, from which MySQL removes DISTINCT and a GROUP BY without aggregates. */
+        /**
+         * The subquery of IN, ANY or ALL, from which MySQL removes DISTINCT and a GROUP BY without aggregates. The
+         * comparison can use another collation or more digits, so only identical values count as duplicates.
+         */
         COMPARED
     }
 
@@ -36,6 +40,7 @@ public final class QueryPlanner {
     private final FromClause from;
     private final Scope scope;
     private final Role role;
+    private final boolean isDistinct;
     private final SelectList selectList;
     private final Aggregation aggregation;
     private final Windows windows;
@@ -66,11 +71,18 @@ public final class QueryPlanner {
         scope = from.getScope();
         scope.setSelectItems(query.items());
         selectList = SelectList.expandItems(query.items(), scope);
-        List<Node> groupBy = query.groupBy().stream()
+        List<Node> declaredKeys = query.groupBy().stream()
                 .map(key -> selectList.resolveKey(key, false, "group statement"))
                 .toList();
-        aggregation = new Aggregation(scope, groupBy);
         windows = new Windows(query);
+        boolean omitsGrouping = role == Role.COMPARED && !declaredKeys.isEmpty() && !needsGroups();
+        if (omitsGrouping) {
+            // The keys must still be valid.
+            var _ = new Aggregation(scope, declaredKeys);
+        }
+        List<Node> groupBy = omitsGrouping ? List.of() : declaredKeys;
+        isDistinct = query.distinct() || omitsGrouping;
+        aggregation = new Aggregation(scope, groupBy);
 
         projection = new ArrayList<>();
         for (Node node : selectList.listExpressions()) {
@@ -124,8 +136,9 @@ public final class QueryPlanner {
     }
 
     /** Like {@link #planUnroundedQuery}, for the subquery of IN, ANY or ALL. */
-    static QueryPlan planComparedQuery(Statement.Select query, PlanningContext planning, Scope outerScope) {
-        return planQuery(query, planning, outerScope, Role.COMPARED, QueryPlanner::retainDigits);
+    static QueryPlan planComparedQuery(Statement.Select query, PlanningContext planning, @Nullable Scope outerScope) {
+        Role role = query.selection().limit() == null ? Role.COMPARED : Role.NESTED;
+        return planQuery(query, planning, outerScope, role, QueryPlanner::retainDigits);
     }
 
     private static Expression retainDigits(Expression item) {
@@ -150,6 +163,15 @@ public final class QueryPlanner {
                                         role,
                                         outputConversion)
                                 .planInput(mark));
+    }
+
+    private boolean needsGroups() {
+        return query.having() != null
+                || !windows.isEmpty()
+                || Stream.concat(
+                                selectList.listExpressions().stream(),
+                                query.selection().orderBy().stream().map(Statement.OrderItem::expression))
+                        .anyMatch(item -> item.containsNode(Node.Aggregate.class::isInstance));
     }
 
     /** Returns whether {@code node} is a column that needs no rounding, as a decimal that a derived table computes does. */
@@ -233,7 +255,7 @@ public final class QueryPlanner {
     private TableQuery planTable(TableUse use, List<Statement.OrderItem> order, boolean limited) {
         boolean[] columns = use.getMode() == TableReference.Mode.SNAPSHOT ? scope.getUsedColumns() : null;
         Node where = query.selection().where();
-        boolean limitsTableRows = !aggregation.isGrouped() && windows.isEmpty() && !query.distinct() && having == null;
+        boolean limitsTableRows = !aggregation.isGrouped() && windows.isEmpty() && !isDistinct && having == null;
         TableScan scan = planScan(
                 use,
                 ScanScope.createRequest(where, order, limited, columns, use),
@@ -301,7 +323,7 @@ public final class QueryPlanner {
                 .filter(index -> isMaterialized(selectList.items().get(index).expression(), inputOrdered))
                 .forEach(index -> expressions.set(index, Conversions.toDeclaredScale(outputs.get(index))));
         boolean sorts = needsSort(inputOrdered);
-        if (!query.distinct() && (!sorts || sortsInputRows())) {
+        if (!isDistinct && (!sorts || sortsInputRows())) {
             if (sorts) {
                 rows = new PlanNode.Sort(
                         retainProjectedColumns(rows),
@@ -317,10 +339,11 @@ public final class QueryPlanner {
             rows = expressions.size() == outputs.size() && selectsWholeRow()
                     ? rows
                     : new PlanNode.Project(rows, expressions);
-            rows = query.distinct()
+            rows = isDistinct
                     ? PlanNode.Distinct.of(
                             rows,
                             outputs.stream().map(Expression::type).toList(),
+                            role == Role.COMPARED,
                             scope.getPlanning().binding())
                     : rows;
             rows = applyLimit(sorts ? new PlanNode.Sort(rows, ordering, limit, outputs.size()) : rows);
@@ -366,7 +389,7 @@ public final class QueryPlanner {
                 && ((query.distinct() && role != Role.COMPARED)
                         || !windows.isEmpty()
                         || (!query.groupBy().isEmpty()
-                                && (role != Role.COMPARED || aggregation.hasAggregates() || having != null)
+                                && aggregation.isGrouped()
                                 && !inputOrdered
                                 && !output.containsNode(Node.Aggregate.class::isInstance)));
     }

@@ -43,12 +43,14 @@ sealed interface Relation {
             TableSource.Derived derived, PlanningContext planning, @Nullable Scope outerScope) {
         int mark = planning.references().getMark();
         int firstUseIndex = planning.tables().getUseCount();
-        boolean isMerged =
-                isMergedByMysql(derived, planning) || planning.subqueries().isComparedByBranch(derived);
+        boolean isCompared = planning.subqueries().isComparedByBranch(derived);
+        boolean isMerged = isCompared || isMergedByMysql(derived, planning);
         List<QueryPlan> branches = derived.branches().stream()
-                .map(query -> isMerged || derived.branches().size() > 1
-                        ? QueryPlanner.planUnroundedQuery(query, planning, outerScope)
-                        : QueryPlanner.planNestedQuery(query, planning, outerScope))
+                .map(query -> isCompared
+                        ? planning.subqueries().planComparedBranch(query, planning, outerScope)
+                        : isMerged || derived.branches().size() > 1
+                                ? QueryPlanner.planUnroundedQuery(query, planning, outerScope)
+                                : QueryPlanner.planNestedQuery(query, planning, outerScope))
                 .toList();
         boolean isCorrelated =
                 !planning.references().retainOuterReferences(mark, outerScope).isEmpty();
@@ -98,7 +100,7 @@ sealed interface Relation {
         List<PlanNode> parts = new ArrayList<>(sources.subList(distinctCount, sources.size()));
         if (distinctCount > 0) {
             parts.addFirst(PlanNode.Distinct.of(
-                    PlanNode.Append.of(sources.subList(0, distinctCount)), types, planning.binding()));
+                    PlanNode.Append.of(sources.subList(0, distinctCount)), types, isCompared, planning.binding()));
         }
         return new Computed(
                 entries, new PlanNode.DerivedTable(PlanNode.Append.of(parts), derived.alias()), isCorrelated);

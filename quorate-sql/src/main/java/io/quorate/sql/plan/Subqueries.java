@@ -56,6 +56,16 @@ public final class Subqueries {
         return comparedUnions.contains(union);
     }
 
+    /** Plans the subquery of IN or {@code <> ANY}, or one branch of it if it is a union. */
+    QueryPlan planComparedBranch(Statement.Select query, PlanningContext planning, @Nullable Scope scope) {
+        if (query.from() instanceof TableSource.Derived union
+                && union.alias().isEmpty()
+                && query.selection().limit() == null) {
+            comparedUnions.add(union);
+        }
+        return QueryPlanner.planComparedQuery(query, planning, scope);
+    }
+
     List<StatementPlan.Subquery> listPlans() {
         return List.copyOf(plans);
     }
@@ -107,18 +117,13 @@ public final class Subqueries {
         PlanningContext planning = scope.getPlanning();
         int mark = planning.references().getMark();
         int previousVolatileCount = planning.binding().getVolatileCount();
-        if (query.from() instanceof TableSource.Derived union
-                && union.alias().isEmpty()
-                && (node instanceof Node.InSubquery
-                        || (node instanceof Node.AnySubquery any
-                                && any.operator().equals("<>")))) {
-            comparedUnions.add(union);
-        }
-        QueryPlan plan = node instanceof Node.Exists
-                ? QueryPlanner.planNestedQuery(limitToOneRow(query), planning, scope)
-                : node instanceof Node.ScalarSubquery
-                        ? QueryPlanner.planUnroundedQuery(query, planning, scope)
-                        : QueryPlanner.planComparedQuery(query, planning, scope);
+        QueryPlan plan = switch (node) {
+            case Node.Exists _ -> QueryPlanner.planNestedQuery(limitToOneRow(query), planning, scope);
+            case Node.ScalarSubquery _ -> QueryPlanner.planUnroundedQuery(query, planning, scope);
+            case Node.AnySubquery any
+            when !any.operator().equals("<>") -> QueryPlanner.planComparedQuery(query, planning, scope);
+            default -> planComparedBranch(query, planning, scope);
+        };
         List<ColumnReferences.Reference> references = planning.references().retainOuterReferences(mark, scope);
         boolean isVolatile = planning.binding().getVolatileCount() != previousVolatileCount;
         boolean constant = references.isEmpty() && !isVolatile;
