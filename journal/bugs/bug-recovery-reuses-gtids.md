@@ -18,4 +18,4 @@ loss of the survivor up to the kernel's writeback delay. Its GTID set is the sam
 **Rejected.** A source for each epoch is exact, but every promotion would lengthen every consumer's GTID set for good. A second source that counts the promotions detects
 the divergence exactly, but still gives one GTID to two transactions.
 
-**Tests.** `LineageScenarioTest`, `CommitPositionFileTest`, `BinlogRecoveryIT`.
+**Tests.** `LineageScenarioTest`, `CommitPositionFileTest`, `BinlogRecoveryIT`. The cost is an expected failure in `LineageScenarioTest`.

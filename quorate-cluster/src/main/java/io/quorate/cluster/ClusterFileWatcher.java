@@ -10,6 +10,7 @@ public final class ClusterFileWatcher {
 
     private ClusterConfig config;
     private long modificationMillis;
+    private long fileBytes;
 
     public ClusterFileWatcher(ClusterConfig initial) {
         config = initial;
@@ -18,7 +19,10 @@ public final class ClusterFileWatcher {
     /** Reads the file if it has changed, and returns its last valid content. */
     public synchronized ClusterConfig readConfig() {
         long currentModificationMillis = config.file().toFile().lastModified();
-        if (currentModificationMillis != modificationMillis) {
+        // A copy can be read half-written, and complete within the same tick of the file system's clock.
+        long currentFileBytes = config.file().toFile().length();
+        if (currentModificationMillis != modificationMillis || currentFileBytes != fileBytes) {
+            fileBytes = currentFileBytes;
             modificationMillis = currentModificationMillis;
             try {
                 config = ClusterFile.read(config.file());

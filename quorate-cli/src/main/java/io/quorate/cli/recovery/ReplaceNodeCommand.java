@@ -44,6 +44,11 @@ public final class ReplaceNodeCommand extends MembershipCommand {
             throw OperationException.ofRefusal(
                     "node %s still runs at %s; stop it first, or give the new node another name"
                             .formatted(oldId, oldNode.get().member().httpAddress()));
+        } else if (view.findPrimaryStatus()
+                .filter(primary -> primary.listPendingMembers().contains(oldId))
+                .isPresent()) {
+            // The addition changes the address. A removal of the last pending member would allow writes on one copy.
+            addVoter(group, replacement, deadline);
         } else {
             // A name has one address in the membership, so the old address leaves first.
             removeMember(group, oldNode.get().member(), deadline);

@@ -109,6 +109,23 @@ class RecoverySourceIT {
     }
 
     @Test
+    void movesLastPendingMemberWithoutRemovingIt() throws SQLException {
+        killNodes(secondId, thirdId);
+        recoverFrom(firstId).assertExitCode(0);
+        cluster.runCommand("node", "remove", thirdId, "--yes").assertExitCode(0);
+        cluster.replaceNodeConfig(secondId, secondId);
+        cluster.startProcess(secondId);
+
+        CommandResult result = cluster.runCommand("node", "replace", secondId, "--with", secondId)
+                .assertExitCode(0);
+
+        assertThat(result.stderr()).doesNotContain("is no longer a member");
+        table.insertRows(10);
+        table.assertCompleteOnEveryMember();
+        assertThat(table.listVoterIds()).containsExactlyInAnyOrder(firstId, secondId);
+    }
+
+    @Test
     void endsRepairFromLostNode() throws SQLException {
         cluster.executeSql(
                 GROUP,

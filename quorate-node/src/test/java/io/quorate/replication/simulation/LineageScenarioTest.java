@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.quorate.replication.GroupSelection;
 import io.quorate.replication.LogPosition;
 import io.quorate.replication.RecoveryRequest;
+import io.quorate.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
@@ -34,6 +35,22 @@ class LineageScenarioTest extends GroupScenario {
         assertThat(getLastIndex(n1)).isEqualTo(commitIndex + 20);
 
         assertThat(recoverAndGetAncestorIndex(n1)).isEqualTo(commitIndex);
+    }
+
+    @Test
+    void attributesCommittedEntriesToAncestorBeforeSurvivorLearnsOfTheirCommit() {
+        long lastIndex = getLastIndex(n1) + 1;
+        group.machines.forEach(machine -> machine.syncMicros = 50_000);
+        submitWrites(n1, 1);
+        group.waitUntil("the entry on n5", () -> getLastIndex(n5) == lastIndex);
+        group.isolateMachines(n5);
+        group.waitUntil("the commit", () -> n1.getStatus().commitIndex() == lastIndex);
+        List.of(n1, n2, n3, n4).forEach(Machine::crash);
+
+        long ancestorIndex = recoverAndGetAncestorIndex(n5);
+
+        ExpectedFailure.assertStillFails(
+                "bug-recovery-reuses-gtids", () -> assertThat(ancestorIndex).isEqualTo(lastIndex));
     }
 
     @Test
