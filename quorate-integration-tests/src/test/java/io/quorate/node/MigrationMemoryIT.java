@@ -67,6 +67,33 @@ class MigrationMemoryIT {
     }
 
     @Test
+    void capturesLargeRowsOfManyTables() throws Exception {
+        GroupAdmin admin = CLUSTER.createAdmin(GROUP);
+        List<String> tables =
+                IntStream.range(0, 18).mapToObj("files%d"::formatted).toList();
+        for (String table : tables) {
+            createTable(table, 0, _ -> "");
+            admin.startMigration(new MigrationRequest(
+                    table,
+                    "shop",
+                    "ALTER TABLE %s MODIFY owner VARCHAR(20)".formatted(table),
+                    true,
+                    0,
+                    MigrationRequest.OnConflict.ROLLBACK));
+        }
+
+        for (String table : tables) {
+            executeSql(
+                    "INSERT INTO %s VALUES (1, 1, REPEAT('x', 15000000))".formatted(table),
+                    "UPDATE %s SET owner = 2".formatted(table));
+        }
+
+        tables.forEach(table -> admin.controlMigration(table, MigrationApi.Action.COMPLETE));
+        waitUntilCompleted(tables);
+        waitForValue("SELECT LENGTH(content) FROM shop.files17 WHERE owner = '2'", 15_000_000);
+    }
+
+    @Test
     void convertsLargeDocumentsToJson() throws Exception {
         String array = "[" + "7,".repeat(VALUE_BYTES / 3 - 1) + "7]";
         String object = IntStream.range(0, 1_000_000)
@@ -113,10 +140,7 @@ class MigrationMemoryIT {
 
         tables.parallelStream().forEach(table -> admin.controlMigration(table, MigrationApi.Action.THROTTLE));
 
-        for (String table : tables) {
-            Polling.waitUntil(
-                    table + " is altered", () -> admin.readMigration(table).state() == GroupMigration.State.COMPLETED);
-        }
+        waitUntilCompleted(tables);
         waitForValue("SELECT COUNT(*) FROM shop.t63 FORCE INDEX (last_key) WHERE content > ''", rowCount);
     }
 
@@ -158,6 +182,14 @@ class MigrationMemoryIT {
         CLUSTER.runJsonCommand("migration", "revert", lastId);
         executeSql("INSERT INTO wide (id) VALUES (1)");
         waitForValue("SELECT column_1 FROM shop.wide", MAX_RETAINED_COUNT - 1);
+    }
+
+    private static void waitUntilCompleted(List<String> migrationIds) {
+        GroupAdmin admin = CLUSTER.createAdmin(GROUP);
+        for (String id : migrationIds) {
+            Polling.waitUntil(
+                    id + " is completed", () -> admin.readMigration(id).state() == GroupMigration.State.COMPLETED);
+        }
     }
 
     private static String createEnumType(int labelCount) {

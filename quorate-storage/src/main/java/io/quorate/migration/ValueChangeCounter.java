@@ -9,24 +9,27 @@ import java.util.function.Consumer;
 
 /** Counts the values that a conversion would change, for each column. Thread-safe. */
 public final class ValueChangeCounter implements Consumer<ValueChange> {
-    /** The number of changed values of one column, and one of them. */
-    public record ColumnCount(long count, ValueChange example) {}
+    /** The number of changed values of one column, and a description of one, which is short whatever its size. */
+    public record ColumnCount(String column, long count, String example) {}
 
-    private record Counter(LongAdder count, ValueChange example) {}
+    private record Counter(String column, LongAdder count, String example) {}
 
     private final Map<Integer, Counter> countersByColumnId = new ConcurrentSkipListMap<>();
 
     @Override
     public void accept(ValueChange change) {
         countersByColumnId
-                .computeIfAbsent(change.source().id(), _ -> new Counter(new LongAdder(), change))
+                .computeIfAbsent(
+                        change.source().id(),
+                        _ -> new Counter(change.target().name(), new LongAdder(), change.describeValues()))
                 .count()
                 .increment();
     }
 
     public List<ColumnCount> listCounts() {
         return countersByColumnId.values().stream()
-                .map(counter -> new ColumnCount(counter.count().sum(), counter.example()))
+                .map(counter ->
+                        new ColumnCount(counter.column(), counter.count().sum(), counter.example()))
                 .toList();
     }
 }

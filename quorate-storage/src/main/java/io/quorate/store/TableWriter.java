@@ -71,6 +71,8 @@ final class TableWriter {
                 }
             }
         }
+        oldKeys.encoder.releaseRow();
+        newKeys.encoder.releaseRow();
     }
 
     private void writeRow(RowChange change, @Nullable CaptureHook hook, Batch batch) {

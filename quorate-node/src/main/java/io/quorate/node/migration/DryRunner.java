@@ -115,10 +115,8 @@ final class DryRunner {
                                 findNumberingConflict(plan, findings.rowCount()).stream())
                         .toList(),
                 findings.changes().stream()
-                        .map(column -> new DryRunReport.ChangedValues(
-                                column.example().target().name(),
-                                column.count(),
-                                column.example().describeValues()))
+                        .map(column ->
+                                new DryRunReport.ChangedValues(column.column(), column.count(), column.example()))
                         .toList(),
                 refusal.orElse(null),
                 DefinitionFormatter.formatTable(plan.source(), 1, ZoneOffset.UTC));

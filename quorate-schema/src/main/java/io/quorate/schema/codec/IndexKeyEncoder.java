@@ -21,6 +21,8 @@ public final class IndexKeyEncoder {
     /** Returned in place of a prefix length if an index column is NULL, so the key cannot violate uniqueness. */
     public static final int HAS_NULL = -1;
 
+    private static final int MAX_RETAINED_ROW_BYTES = 1024;
+
     private record KeyField(KeyPart part, int columnId, boolean isCopied, boolean isIndexColumn) {}
 
     private final TableDefinition table;
@@ -51,6 +53,13 @@ public final class IndexKeyEncoder {
     /** Parses the row for the following calls, until which its bytes must not change. */
     public void setRow(byte[] bytes, int offset, int length) {
         row.setRow(bytes, offset, length);
+    }
+
+    /** Ends the use of the current row. An encoder that is kept for each table must not retain a large one. */
+    public void releaseRow() {
+        if (row.getBytes().length > MAX_RETAINED_ROW_BYTES) {
+            row.releaseRow();
+        }
     }
 
     void setRow(byte[] bytes, int[] fieldOffsets) {

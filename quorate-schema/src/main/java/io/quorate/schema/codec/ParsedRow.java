@@ -11,7 +11,7 @@ final class ParsedRow {
     private final byte[][] initialFields;
     private final int[] parsedOffsets;
     private int[] offsets;
-    private final ByteWriter completedRow = new ByteWriter(0);
+    private ByteWriter completedRow = new ByteWriter(0);
     private byte[] bytes = completedRow.array();
 
     ParsedRow(TableDefinition table, int fieldCount) {
@@ -48,6 +48,11 @@ final class ParsedRow {
             position = Fields.skipField(row, position);
         }
         offsets[initialFields.length] = position;
+    }
+
+    void releaseRow() {
+        completedRow = new ByteWriter(0);
+        bytes = completedRow.array();
     }
 
     /** Parses a copy of a row that predates some columns, extended with their initial values. */
