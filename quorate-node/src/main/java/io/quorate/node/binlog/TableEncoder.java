@@ -110,6 +110,7 @@ final class TableEncoder {
         keys.setRow(image, 0, image.length);
         key.reset();
         int length = keys.appendKey(indexNumber, key);
+        keys.releaseRow();
         return length == IndexKeyEncoder.HAS_NULL ? null : Arrays.copyOf(key.array(), length);
     }
 }
