@@ -55,4 +55,7 @@ These were decided by analysis; the rejected ones were not built.
 the same order. One statement waits at a time, because two that resume together race.
 
 It found one more bug in its first 450 schedules. At `REPEATABLE READ`, `id IN (SELECT cart_id FROM items)` locked all of `items` before it reached a locked cart, whose holder then got 1213. A subquery
-that locks now keeps looking up each value in its index.
+that locks now keeps looking up each value in its index, [unless those lookups are costly](bugs/bug-locking-in-subquery-is-quadratic.md).
+
+Six clients added carts and children beside five maintenance statements at `READ COMMITTED`, on a real cluster. The three kinds of `DELETE` left no orphan, and a total from a subquery was always right.
+`UPDATE carts ... WHERE NOT EXISTS (child)` still changed carts that had just got a child: 275 of 1,008, and 5,207 of 5,662 in MySQL. Both read that subquery from one snapshot, and no lock wait is involved.

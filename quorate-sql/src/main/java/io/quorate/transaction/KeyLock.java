@@ -45,6 +45,7 @@ final class KeyLock {
     enum Acquisition {
         ACQUIRED,
         ALREADY_HELD,
+        UPGRADED,
         CONFLICT,
         RETIRED
     }
@@ -98,9 +99,10 @@ final class KeyLock {
         if ((exclusive || exclusiveRequest) && (!held || holders.size() > 1)) {
             return Acquisition.CONFLICT;
         }
-        exclusive |= exclusiveRequest;
         if (held) {
-            return Acquisition.ALREADY_HELD;
+            boolean isUpgrade = exclusiveRequest && !exclusive;
+            exclusive |= exclusiveRequest;
+            return isUpgrade ? Acquisition.UPGRADED : Acquisition.ALREADY_HELD;
         }
         holders = Stream.concat(holders.stream(), Stream.of(transaction)).toList();
         return Acquisition.ACQUIRED;

@@ -129,6 +129,11 @@ final class LockTable {
                     request.transaction().getLocks().addDependency(lock.getPendingCommit());
                     return lock;
                 }
+                case UPGRADED -> {
+                    request.transaction().getLocks().recordUpgrade(lock);
+                    return lock;
+                }
+
                 case CONFLICT -> {
                     return null;
                 }

@@ -30,6 +30,10 @@ public final class TransactionLocks {
     private final List<KeyLock> locks = new ArrayList<>(2);
     private final List<RangeLock> ranges = new ArrayList<>();
     private @Nullable List<WriteWatch> watches;
+
+    /** The shared locks that the running attempt has made exclusive. */
+    private @Nullable Set<KeyLock> upgradedLocks;
+
     private @Nullable LockTable lockTable;
     private @Nullable Set<PendingCommit> dependencies;
 
@@ -110,15 +114,20 @@ public final class TransactionLocks {
         releaseLocksAfter(position, lock -> !released.contains(lock));
     }
 
+    /** Includes the locks that the running attempt has upgraded, which others may have shared until then. */
     Set<KeyLock> listLocksAfter(int position) {
-        return new HashSet<>(locks.subList(position, locks.size()));
+        Set<KeyLock> later = new HashSet<>(locks.subList(position, locks.size()));
+        if (upgradedLocks != null) {
+            later.addAll(upgradedLocks);
+        }
+        return later;
     }
 
     boolean isLockedAfter(int position, KeyLock lock) {
         return locks.subList(position, locks.size()).contains(lock);
     }
 
-    /** Returns a number that changes with every new key lock and scan. */
+    /** Returns a number that changes with every new key lock, upgrade and scan. */
     public int getAcquisitionCount() {
         return acquisitionCount;
     }
@@ -256,6 +265,7 @@ public final class TransactionLocks {
     }
 
     void endStatement() {
+        upgradedLocks = null;
         setPriorityRequest(null);
         while (watches != null && !watches.isEmpty()) {
             removeWatch(watches.getLast());
@@ -267,6 +277,13 @@ public final class TransactionLocks {
         locks.add(lock);
         addDependency(lock.getPendingCommit());
         memory.addBytes(estimateBytes(lock));
+    }
+
+    void recordUpgrade(KeyLock lock) {
+        acquisitionCount++;
+        upgradedLocks = upgradedLocks != null ? upgradedLocks : new HashSet<>();
+        upgradedLocks.add(lock);
+        addDependency(lock.getPendingCommit());
     }
 
     private static int estimateBytes(KeyLock lock) {

@@ -39,7 +39,7 @@ class JoinPlanTest extends EngineTestBase {
             big a JOIN big b ON b.id = a.v ORDER BY a.id DESC LIMIT 3;      a ALL, b eq_ref PRIMARY
             big WHERE id IN (SELECT id FROM t);                             big range PRIMARY, t index, t eq_ref PRIMARY
             big WHERE id = (SELECT id FROM t WHERE name = 'a');             big const PRIMARY, t const name
-            t WHERE n = 0 AND id IN (SELECT t FROM big WHERE v < 9);        t ref n, big ALL, big range t
+            t WHERE n = 0 AND id IN (SELECT t FROM big WHERE v < 9);        t ref n, big ALL, big ref t, big ref t
             t WHERE EXISTS (SELECT 1 FROM big WHERE big.t = t.id);          t index, big ref t
             """)
     void choosesOrderAndIndexes(String source, String expected) {

@@ -78,6 +78,33 @@ class StatementWaitTest extends EngineTestBase {
     }
 
     @Test
+    void seesCommitOfHolderOfUpgradedLock() {
+        first.executeAll("BEGIN", "INSERT INTO items (cart_id, amount) VALUES (3, 100)");
+        second.executeAll(READ_COMMITTED, "BEGIN", "INSERT INTO items (cart_id, amount) VALUES (3, 10)");
+        var waiting = startWaitingStatement("UPDATE carts SET total = " + SUM + " WHERE id = 3");
+
+        first.executeAll("COMMIT");
+
+        assertThat(getSummary(waiting)).isEqualTo("ok 1");
+        assertThat(second.execute("SELECT total FROM carts WHERE id = 3")).isEqualTo("110");
+    }
+
+    /** The locks show which rows the lookups have read. */
+    @Test
+    void readsOneDuplicateOrNullForEachOuterRow() {
+        first.executeAll(
+                "UPDATE carts SET total = id",
+                "CREATE TABLE refs (id INT PRIMARY KEY, cart_id INT, KEY (cart_id))",
+                "INSERT INTO refs VALUES " + formatRows(1, 100, "(%d, NULL)") + ", " + formatRows(101, 200, "(%d, 2)"));
+        second.executeAll("BEGIN");
+
+        assertThat(second.execute("DELETE FROM carts WHERE total IN (SELECT cart_id FROM refs) OR id = 5"))
+                .isEqualTo("ok 2");
+        assertThat(first.execute("SELECT COUNT(*) FROM refs FOR UPDATE SKIP LOCKED"))
+                .isEqualTo("198");
+    }
+
+    @Test
     void keepsSnapshotOfEarlierStatement() {
         first.executeAll("BEGIN", "INSERT INTO items (cart_id, amount) VALUES (3, 10)");
         second.executeAll("BEGIN", "SELECT * FROM t");

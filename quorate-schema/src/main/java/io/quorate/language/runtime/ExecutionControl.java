@@ -196,6 +196,11 @@ public final class ExecutionControl {
         slots = workerSlots;
     }
 
+    /** Returns the sum of {@link #recordWork} since the last wait for a read. */
+    public long getWork() {
+        return work;
+    }
+
     public void recordWork(int units) {
         work += units;
         if (work > nextCheckWork) {

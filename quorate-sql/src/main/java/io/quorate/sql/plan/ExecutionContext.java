@@ -48,6 +48,9 @@ public interface ExecutionContext extends EvaluationContext {
     /** Restarts an INSERT whose generated id another row has taken, and returns only if that is impossible. */
     void restartForNewIds();
 
+    /** Returns a number that rises with {@link #recordWork}. */
+    long getWork();
+
     AutoIncrementSequence getAutoIncrementSequence();
 
     /** Returns the account for rows that the statement holds in memory. */

@@ -224,14 +224,11 @@ public final class Subqueries {
         if (lookup == null) {
             return whole;
         }
-        Expression matches = values.markVolatile()
-                .withEvaluator(new ValueCollector(lookup.rows(), scope.getSlot(), Long.MAX_VALUE, false));
+        Expression matches =
+                values.markVolatile().withEvaluator(new ValueCollector(lookup.rows(), scope.getSlot(), 1, false));
         Expression single = membership.apply(readRowFromSlot(matches, rowSlot));
-        return whole.withEvaluator(
-                (row, context) -> (lookup.prepareLookup(operand.evaluate(row, context), (ExecutionContext) context)
-                                ? single
-                                : whole)
-                        .evaluate(row, context));
+        return whole.withEvaluator((row, context) -> lookup.evaluateMembership(
+                operand.evaluate(row, context), single, whole, row, (ExecutionContext) context));
     }
 
     private @Nullable MembershipLookup findLookup(Node.InSubquery membership, Expression operand, Scope scope) {

@@ -346,6 +346,11 @@ final class Execution implements ExecutionContext, StatementContext {
     }
 
     @Override
+    public long getWork() {
+        return control.getWork();
+    }
+
+    @Override
     public SessionAccess getSessionAccess() {
         return effects;
     }
