@@ -4,7 +4,7 @@ Models that tested the connectors and read earlier reports found three cases.
 
 | Script | Cause | Fix |
 |---|---|---|
-| `connectors/numbering-check-reads-child-table` | `NumberingVerifier` took the transition's first layout, which can be a child's, and read the wrong range of the log. | It takes the numbered table's. A layout that the table got as a dependent now counts as an earlier numbering too; that part has no test. |
+| `connectors/numbering-check-reads-child-table` | `NumberingVerifier` took the transition's first layout, which can be a child's, and read the wrong range of the log. | It takes the numbered table's. A layout that the table got as a dependent now counts as an earlier numbering too. That part has no test: a retry after a rename of the parent already gave 1236 in 0.3.0, and a new statement numbered the rows again. |
 | `reports/binary-time-default-breaks-binlog` | The start time was parsed from the hexadecimal form of a binary value. That ended every stream, or gave no time. | `InitialValues` decodes the bytes. A `FLOAT`, which can round the time up, counts last. |
 | `reports/replica-shifts-timestamps` | MySQL copies every `TIMESTAMP` through the statement's local time, which maps the second occurrence of a repeated hour to the first. | See below. |
 
