@@ -113,6 +113,7 @@ record AggregateFunction(ColumnType type, Coercibility coercibility, Function<Ex
     private AggregateFunction skipDuplicates(List<Expression> arguments) {
         List<Expression> keys = arguments.stream()
                 .map(Conversions::toOutput)
+                .map(Conversions::toDeclaredScale)
                 .map(SortKeys::createKey)
                 .toList();
         return new AggregateFunction(type, context -> new Accumulator() {

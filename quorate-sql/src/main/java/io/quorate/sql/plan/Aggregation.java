@@ -44,8 +44,8 @@ final class Aggregation {
         Binding binding = scope.getPlanning().binding();
         for (Node node : groupBy) {
             int previousVolatileCount = binding.getVolatileCount();
-            Expression key =
-                    Conversions.toOutput(scope.createBinder("group statement").bindNode(node));
+            Expression key = Conversions.toDeclaredScale(
+                    Conversions.toOutput(scope.createBinder("group statement").bindNode(node)));
             if (binding.getVolatileCount() != previousVolatileCount) {
                 volatileKeyNodes.add(node);
                 volatileKeys.add(key);
