@@ -117,6 +117,7 @@ class BigintComparisonTest extends EngineTestBase {
                 "%s NOT BETWEEN 2 AND 1.5e18",
                 "%s IN (1.5e18, 2) IS NOT TRUE",
                 "%s IN (1.5e18, 2) IS FALSE",
+                "(%s NOT IN (1.5e18, NULL)) IS NULL",
                 "%s <> @d",
                 "%s > @d"
             })

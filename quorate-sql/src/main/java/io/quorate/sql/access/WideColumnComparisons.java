@@ -23,7 +23,8 @@ final class WideColumnComparisons {
     private static final int DOUBLE_DIGITS = 15;
 
     private static final Set<String> COMPARISON_OPERATORS = Set.of("=", "<=>", "<=", ">=", "<>", "<", ">");
-    private static final Set<String> LOGICAL_OPERATORS = Set.of("AND", "OR", "XOR", "NOT", "IS TRUE", "IS FALSE");
+    private static final Set<String> LOGICAL_OPERATORS =
+            Set.of("AND", "OR", "XOR", "NOT", "IS TRUE", "IS FALSE", "ISNULL");
 
     private WideColumnComparisons() {}
 
