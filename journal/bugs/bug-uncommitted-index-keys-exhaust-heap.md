@@ -11,6 +11,9 @@ Charging the transaction's own account was rejected: other sessions' scans would
 
 The first version passed the script with error 1197 at the fourth index: once the pool was down to its headroom, the account refused even the chunks that it already held. The test's trees were too small to show that.
 
+It also gave other sessions' small writes error 1197, or made them sort again for each statement, as a model that tested the fix found (`large-transaction-fails-small-writes`).
+Their scans now discard nothing, and read the rows that do not fit one by one.
+
 A transaction that alternates between more trees than fit sorts one again for each statement.
 
 **Tests.** `UncommittedRowsTest`.

@@ -123,6 +123,7 @@ public final class LockingCursor implements AutoCloseable {
                                 table,
                                 request.indexNumber(),
                                 remaining,
+                                transaction.ownsRows(rows),
                                 transaction.getMemoryPool(),
                                 locker.control,
                                 this::addWrittenKey));

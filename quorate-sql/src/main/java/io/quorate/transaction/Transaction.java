@@ -573,6 +573,15 @@ public final class Transaction {
         return manager.getGate();
     }
 
+    boolean ownsRows(UncommittedRows rows) {
+        for (TableWrites writes : tables) {
+            if (writes.writer.rows.equals(rows)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     TransactionMemory getMemoryPool() {
         return manager.memory;
     }

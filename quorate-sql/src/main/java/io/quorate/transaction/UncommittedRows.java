@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The rows that one transaction has written in one table. A write only appends a version; an index is sorted when a
- * scan first needs it. Sorted indexes take shared memory, and when that is short, those that no scan uses are discarded.
+ * scan first needs it. Sorted indexes take shared memory, and when that is short, the owner discards those that no scan uses.
  *
  * <p>Other transactions call only {@link #visitWrittenKeys}. They change an index only while it lacks versions, so the
  * owner can iterate over a complete one without the monitor until its next write.
@@ -98,6 +98,14 @@ final class UncommittedRows {
             return range.descending() ? selected.descendingMap() : selected;
         }
 
+        void visitKeys(ScanRange range, Predicate<byte[]> visitor) {
+            for (Map.Entry<byte[], KeyChange> entry : selectRange(range).entrySet()) {
+                if (KeyChange.skipUndone(entry.getValue()) != null && !visitor.test(entry.getKey())) {
+                    return;
+                }
+            }
+        }
+
         void addChange(byte @Nullable [] key, Version version, boolean added) {
             if (key != null) {
                 entries.compute(key, (_, last) -> new KeyChange(version, added, KeyChange.skipUndone(last)));
@@ -144,7 +152,8 @@ final class UncommittedRows {
         if (versions.isEmpty()) {
             return Collections.emptyIterator();
         }
-        SortedIndex index = sortVersions(table, indexNumber, versions.size(), pool);
+        SortedIndex index = getIndex(table, indexNumber);
+        sortVersions(index, table, indexNumber, versions.size(), true, pool);
         index.isScanned = true;
         hasScans = true;
         Iterator<Map.Entry<byte[], KeyChange>> entries =
@@ -179,68 +188,110 @@ final class UncommittedRows {
     }
 
     /**
-     * Passes the keys in {@code range} that the written rows have or had to {@code visitor}, in order, until it returns
-     * false. Earlier versions count, because a rollback can restore them.
+     * Passes the keys in {@code range} that the written rows have or had to {@code visitor}, which returns false if it needs
+     * no later ones. Earlier versions count, because a rollback can restore them.
+     *
+     * <p>Only a scan that {@code isOwner} discards indexes or fails for lack of memory. Any other one reads the versions
+     * that do not fit one by one, and passes their keys unsorted.
      */
     void visitWrittenKeys(
             TableLayout table,
             int indexNumber,
             ScanRange range,
+            boolean isOwner,
             TransactionMemory pool,
             ExecutionControl control,
             Predicate<byte[]> visitor) {
-        while (!tryVisitWrittenKeys(table, indexNumber, range, pool, visitor)) {
+        int position;
+        int end;
+        while (true) {
+            synchronized (this) {
+                if (versions.isEmpty() || isReleased) {
+                    return;
+                }
+                SortedIndex index = getIndex(table, indexNumber);
+                if (!sortVersions(index, table, indexNumber, MAX_SORTED_VERSIONS_PER_STEP, isOwner, pool)
+                        || index.versionCount == versions.size()) {
+                    index.visitKeys(range, visitor);
+                    position = index.versionCount;
+                    // A later write passes its keys to the scan's range lock itself.
+                    end = versions.size();
+                    break;
+                }
+            }
+            control.recordWork(MAX_SORTED_VERSIONS_PER_STEP);
+        }
+        for (; position < end; position += MAX_SORTED_VERSIONS_PER_STEP) {
+            visitUnsortedKeys(table, indexNumber, range, position, visitor);
             control.recordWork(MAX_SORTED_VERSIONS_PER_STEP);
         }
     }
 
-    private synchronized boolean tryVisitWrittenKeys(
-            TableLayout table, int indexNumber, ScanRange range, TransactionMemory pool, Predicate<byte[]> visitor) {
-        if (versions.isEmpty() || isReleased) {
-            return true;
+    private synchronized void visitUnsortedKeys(
+            TableLayout table, int indexNumber, ScanRange range, int start, Predicate<byte[]> visitor) {
+        for (int position = start;
+                position < Math.min(start + MAX_SORTED_VERSIONS_PER_STEP, versions.size());
+                position++) {
+            Version version = versions.get(position);
+            visitKeyInRange(getSubmittedKey(table, indexNumber, version), range, visitor);
+            visitKeyInRange(getKey(table, indexNumber, version.lock, version.image), range, visitor);
         }
-        SortedIndex index = sortVersions(table, indexNumber, MAX_SORTED_VERSIONS_PER_STEP, pool);
-        if (index.versionCount < versions.size()) {
-            return false;
-        }
-        for (Map.Entry<byte[], KeyChange> entry : index.selectRange(range).entrySet()) {
-            if (KeyChange.skipUndone(entry.getValue()) != null && !visitor.test(entry.getKey())) {
-                break;
-            }
-        }
-        return true;
     }
 
-    private SortedIndex sortVersions(TableLayout table, int indexNumber, int maxVersionCount, TransactionMemory pool) {
-        SortedIndex index =
-                indexesByKeyspace.computeIfAbsent(table.getIndex(indexNumber).keyspaceId(), _ -> new SortedIndex());
+    private static void visitKeyInRange(byte @Nullable [] key, ScanRange range, Predicate<byte[]> visitor) {
+        if (key != null
+                && Arrays.compareUnsigned(range.start(), key) <= 0
+                && Arrays.compareUnsigned(key, range.end()) < 0) {
+            var _ = visitor.test(key);
+        }
+    }
+
+    private SortedIndex getIndex(TableLayout table, int indexNumber) {
+        return indexesByKeyspace.computeIfAbsent(table.getIndex(indexNumber).keyspaceId(), _ -> new SortedIndex());
+    }
+
+    /** Returns false if a version does not fit. See {@link #reserveMemory}. */
+    private boolean sortVersions(
+            SortedIndex index,
+            TableLayout table,
+            int indexNumber,
+            int maxVersionCount,
+            boolean isOwner,
+            TransactionMemory pool) {
         for (int count = 0; count < maxVersionCount && index.versionCount < versions.size(); count++) {
             Version version = versions.get(index.versionCount);
-            byte[] removedKey =
-                    version.previous == null ? getKey(table, indexNumber, version.lock, version.submittedImage) : null;
+            byte[] removedKey = getSubmittedKey(table, indexNumber, version);
             byte[] addedKey = getKey(table, indexNumber, version.lock, version.image);
             // Only an added key is visible, so a key that the write keeps needs no record of its removal.
             removedKey = Arrays.equals(removedKey, addedKey) ? null : removedKey;
-            reserveMemory(index, estimateKeyBytes(removedKey) + estimateKeyBytes(addedKey), pool);
+            if (!reserveMemory(index, estimateKeyBytes(removedKey) + estimateKeyBytes(addedKey), isOwner, pool)) {
+                return false;
+            }
             index.addChange(removedKey, version, false);
             index.addChange(addedKey, version, true);
             index.versionCount++;
         }
-        return index;
+        return true;
+    }
+
+    /** Returns the key that the row had before the transaction, if {@code version} is its first. */
+    private static byte @Nullable [] getSubmittedKey(TableLayout table, int indexNumber, Version version) {
+        return version.previous == null ? getKey(table, indexNumber, version.lock, version.submittedImage) : null;
     }
 
     private static int estimateKeyBytes(byte @Nullable [] key) {
         return key == null ? 0 : BYTES_PER_KEY + key.length;
     }
 
-    /** Throws error 1197 if {@code bytes} do not fit even without the other indexes. */
-    private void reserveMemory(SortedIndex index, long bytes, TransactionMemory pool) {
+    /** Returns whether {@code bytes} fit. If it {@code isOwner}, it instead discards other indexes, and then throws error 1197. */
+    private boolean reserveMemory(SortedIndex index, long bytes, boolean isOwner, TransactionMemory pool) {
         if (indexMemory == null) {
-            indexMemory = pool.openCacheAccount(
-                    SqlLimits.MAX_TRANSACTION_MEMORY_BYTES,
-                    "An open transaction has changed too many rows of the table to sort their index keys; change fewer rows in each transaction");
+            indexMemory = pool.openCacheAccount(SqlLimits.MAX_TRANSACTION_MEMORY_BYTES, Transaction.SIZE_ERROR);
         }
         while (!indexMemory.tryAddBytes(bytes)) {
+            if (!isOwner) {
+                return false;
+            }
             SqlException refusal = indexMemory.createRefusal(bytes);
             // The growing index is the most recently used one, so it is discarded last.
             SortedIndex discarded = indexesByKeyspace.values().stream()
@@ -257,6 +308,7 @@ final class UncommittedRows {
             }
         }
         index.bytes += bytes;
+        return true;
     }
 
     private static byte @Nullable [] getKey(TableLayout table, int indexNumber, KeyLock lock, byte[] image) {

@@ -88,13 +88,24 @@ class UncommittedRowsTest {
     void chargesScansOfOtherTransactionsUntilTheEnd() {
         int initialChunkCount = pool.availablePermits();
         for (int indexNumber = 1; indexNumber <= INDEX_COUNT; indexNumber++) {
-            assertThat(countWrittenKeys(indexNumber)).isEqualTo(ROW_COUNT);
+            assertThat(countWrittenKeys(indexNumber, ALL_KEYS)).isEqualTo(ROW_COUNT);
         }
         assertThat(pool.availablePermits()).isBetween(1, initialChunkCount - 1);
 
         transaction.rollback();
 
-        assertThat(countWrittenKeys(1)).isZero();
+        assertThat(countWrittenKeys(1, ALL_KEYS)).isZero();
+    }
+
+    @Test
+    void givesOtherTransactionsTheKeysInRangeWithoutMemory() {
+        int heldChunkCount = pool.drainPermits();
+        KeyCodec keys = writes.getTable().getKeyCodec(1);
+        ScanRange range = new ScanRange(
+                keys.encodePrefix(new Object[] {10L}), keys.encodePrefix(new Object[] {ROW_COUNT - 20L}), false);
+
+        assertThat(countWrittenKeys(1, range)).isEqualTo(ROW_COUNT - 30);
+        pool.release(heldChunkCount);
     }
 
     private int countOwnRows(int indexNumber) {
@@ -104,14 +115,15 @@ class UncommittedRowsTest {
         return count.get();
     }
 
-    private int countWrittenKeys(int indexNumber) {
+    private int countWrittenKeys(int indexNumber, ScanRange range) {
         AtomicInteger count = new AtomicInteger();
         ExecutionControl control = new ExecutionControl();
         control.attachWorker(new WorkerSlots(1, 1));
         writes.writer.rows.visitWrittenKeys(
                 writes.getTable(),
                 indexNumber,
-                ALL_KEYS,
+                range,
+                false,
                 transaction.getMemoryPool(),
                 control,
                 _ -> count.incrementAndGet() > 0);
