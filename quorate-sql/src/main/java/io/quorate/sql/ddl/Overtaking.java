@@ -34,8 +34,17 @@ public record Overtaking(TableDefinition source, TableDefinition target) {
         int nextColumnId = Math.max(source.nextColumnId(), target.nextColumnId());
         return findInstantTarget(source.withNextColumnId(nextColumnId), statement)
                 .flatMap(newSource -> findInstantTarget(target.withNextColumnId(nextColumnId), statement)
-                        .map(newTarget -> new Overtaking(newSource, newTarget)))
+                        .map(newTarget -> new Overtaking(newSource, keepAddedColumns(running, newTarget))))
                 .filter(overtaking -> overtaking.fitsBuild(running, nextColumnId));
+    }
+
+    /** Every statement rounds FLOAT defaults, but a MySQL replica fills the migration's new columns from theirs. */
+    private static TableDefinition keepAddedColumns(TableChange running, TableDefinition newTarget) {
+        return newTarget.withColumns(newTarget.columns().stream()
+                .map(column -> running.source().findColumnById(column.id()).isPresent()
+                        ? column
+                        : running.target().findColumnById(column.id()).orElse(column))
+                .toList());
     }
 
     private static boolean reassignsName(TableChange running) {

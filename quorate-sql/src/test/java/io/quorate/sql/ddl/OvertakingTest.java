@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.schema.Collation;
 import io.quorate.schema.Column;
+import io.quorate.schema.ColumnDefault;
 import io.quorate.schema.TableChange;
 import io.quorate.schema.TableDefinition;
 import java.time.Instant;
@@ -54,6 +55,16 @@ class OvertakingTest {
         assertThat(overtaking.target().columns()).extracting(Column::name).containsExactly("id", "a", "b", "c", "x");
         assertThat(overtaking.source().columns().getLast())
                 .isEqualTo(overtaking.target().columns().getLast());
+    }
+
+    @Test
+    void keepsExactDefaultOfColumnThatTheMigrationAdds() {
+        Overtaking overtaking = planOvertaking("ADD c FLOAT DEFAULT 99999.99, FORCE", "ADD x INT")
+                .orElseThrow();
+
+        Column added = overtaking.target().columns().get(3);
+        assertThat(added.initialValue()).isEqualTo(99999.99f);
+        assertThat(added.defaultValue()).isEqualTo(new ColumnDefault.Constant(99999.99f));
     }
 
     private Optional<Overtaking> planOvertaking(String running, String later) {
