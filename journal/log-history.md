@@ -36,7 +36,7 @@ whose text may differ between releases.
 | The log's base | Differs between nodes. |
 | Age | Unbounded under much DDL, and stops with the commit time. |
 | An entry from the primary | Needs a periodic task, and is unbounded while that fails. |
-| Size, in apply | Chosen: 4 MiB, or 16 MiB while a hold covers the oldest record. Each record counts 256 bytes more, which bounds their number. |
+| Size, in apply | Chosen: 4 MiB, or 16 MiB while a hold covers the oldest record. Each record counts 256 bytes more, which bounds their number. Group version 5 [keeps more](bugs/bug-truncates-end-binary-log.md). |
 
 The start index tells a reader when the log is longer than its history. The records are ordinary replicated metadata, so snapshots and backups have them, and
 the consistency check includes them in its digest of the metadata. They are absent below version 4, so that digest still equals the one of 0.2.0.

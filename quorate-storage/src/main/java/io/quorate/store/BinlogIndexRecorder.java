@@ -10,6 +10,8 @@ final class BinlogIndexRecorder {
 
     private long fileNumber;
     private long fileBytes;
+    private long fileFirstIndex;
+    private long previousFileFirstIndex;
     private boolean hasUnwrittenChange;
 
     BinlogIndexRecorder(Database database) {
@@ -18,12 +20,32 @@ final class BinlogIndexRecorder {
             ByteReader reader = new ByteReader(record);
             fileNumber = reader.readVarLong();
             fileBytes = reader.readVarLong();
+            fileFirstIndex = readFirstIndex(database, fileNumber);
+            previousFileFirstIndex = readFirstIndex(database, fileNumber - 1);
         }
+    }
+
+    private static long readFirstIndex(Database database, long number) {
+        byte[] record = database.readMetadata(BinlogIndex.FILE_PREFIX + number);
+        return record == null ? 0 : BinlogFile.decode(number, record).firstIndex();
+    }
+
+    /** Returns 0 during the first file. */
+    long getPreviousFileFirstIndex() {
+        return previousFileFirstIndex;
+    }
+
+    /** Counts the records of the {@link LogHistory} toward the size of the file, which bounds the history that one file needs. */
+    void recordHistoryBytes(long byteCount) {
+        fileBytes += byteCount;
+        hasUnwrittenChange = true;
     }
 
     void startFile(long firstIndex, long timeMicros, Batch batch) {
         fileNumber++;
         fileBytes = 0;
+        previousFileFirstIndex = fileFirstIndex;
+        fileFirstIndex = firstIndex;
         hasUnwrittenChange = true;
         batch.putMetadata(
                 BinlogIndex.FILE_PREFIX + fileNumber, new BinlogFile(fileNumber, firstIndex, timeMicros).encode());

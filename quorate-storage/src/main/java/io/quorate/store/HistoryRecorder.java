@@ -20,10 +20,10 @@ import org.jspecify.annotations.Nullable;
  * applied entries, so all nodes have the same records at one index. Only the apply thread changes an instance.
  */
 final class HistoryRecorder {
-    /** The size to which the history is trimmed while no retention hold covers its oldest record. */
+    /** Below group version 5, the size to which the history is trimmed while no retention hold covers its oldest record. */
     static final long RETAINED_BYTES = 4 << 20;
 
-    /** The size beyond which the history is trimmed regardless of holds. */
+    /** The size beyond which the history is trimmed regardless of holds. From group version 5 on, the last two files of the binary log are exempt. */
     static final long MAX_BYTES = 16 << 20;
 
     /** Accounts for the key and the memory of each record, which bounds their number. */
@@ -113,7 +113,11 @@ final class HistoryRecorder {
     private void recordEntry(
             long index, byte[] record, List<TableLayout> removedTables, long definitionBytes, Batch batch) {
         batch.putMetadata(HistoryKeys.getEntryKey(index), record);
-        addEntry(new RecordedEntry(index, removedTables, measureRecord(record) + definitionBytes));
+        long byteCount = measureRecord(record) + definitionBytes;
+        addEntry(new RecordedEntry(index, removedTables, byteCount));
+        if (isVersion5) {
+            binlogIndex.recordHistoryBytes(byteCount);
+        }
         trimHistory(batch);
     }
 
@@ -123,11 +127,16 @@ final class HistoryRecorder {
         trimHistory(batch);
     }
 
+    /** A consumer of the binary log has no hold, and needs its file from the first entry on. */
+    private boolean mayTrimEntry(long index) {
+        return isVersion5
+                ? totalBytes > MAX_BYTES && index < binlogIndex.getPreviousFileFirstIndex()
+                : totalBytes > MAX_BYTES || !holds.isEntryHeld(index);
+    }
+
     private void trimHistory(Batch batch) {
         RecordedEntry trimmed = null;
-        while (totalBytes > RETAINED_BYTES
-                && (totalBytes > MAX_BYTES
-                        || !holds.isEntryHeld(entries.getFirst().index()))) {
+        while (totalBytes > RETAINED_BYTES && mayTrimEntry(entries.getFirst().index())) {
             trimmed = entries.removeFirst();
             totalBytes -= trimmed.byteCount();
             batch.deleteMetadata(HistoryKeys.getEntryKey(trimmed.index()));

@@ -132,6 +132,22 @@ class LogHistoryTest {
     }
 
     @Test
+    void keepsTheLastTwoBinlogFilesFromVersion5AlsoAcrossARestart() {
+        fixture.applyPayload(GroupVersion.V5.encodeEntry());
+        for (int round = 0; round < 8; round++) {
+            rejectWrites(fixture.getStore(), MAX_REJECTION_COUNT / 4);
+            fixture.getStore().flush();
+            fixture.crashAndReopen();
+
+            long firstIndex = readHistory(history -> history.getBinlogIndex()
+                    .findFile(Math.max(1, history.getBinlogIndex().getLastFileNumber() - 1))
+                    .firstIndex());
+            assertThat(readHistory(LogHistory::getStartIndex)).isLessThan(firstIndex);
+        }
+        assertThat(countCoveredEntries()).isEqualTo(MAX_REJECTION_COUNT);
+    }
+
+    @Test
     void trimsEquallyAfterARestartAndASnapshotAndIsPartOfTheConsistencyCheck() {
         fixture.applyPayload(GroupVersion.V4.encodeEntry());
         for (int count = 0; count < 12; count++) {
