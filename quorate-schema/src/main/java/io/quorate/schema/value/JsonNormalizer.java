@@ -16,6 +16,7 @@ final class JsonNormalizer {
     private static final byte[] KEY_SEPARATOR = {':', ' '};
 
     private final JsonParser parser;
+    private final boolean isApproximate;
     private final ByteWriter output;
     // The members of the open objects: their unescaped keys, and their offsets in keys and in output.
     private final ByteWriter keys = new ByteWriter(32);
@@ -23,8 +24,9 @@ final class JsonNormalizer {
     private int[] memberOffsets = new int[8];
     private int memberCount;
 
-    JsonNormalizer(JsonParser parser, int expectedBytes) {
+    JsonNormalizer(JsonParser parser, int expectedBytes, boolean isApproximate) {
         this.parser = parser;
+        this.isApproximate = isApproximate;
         output = new ByteWriter(expectedBytes);
     }
 
@@ -43,7 +45,7 @@ final class JsonNormalizer {
             case START_ARRAY -> appendArray(depth);
             case VALUE_STRING -> JsonText.appendQuoted(parser.getString(), output);
             case VALUE_NUMBER_INT -> appendText(formatInteger(parser.getBigIntegerValue()));
-            case VALUE_NUMBER_FLOAT -> appendText(JsonText.formatDouble(parser.getDoubleValue()));
+            case VALUE_NUMBER_FLOAT -> appendText(formatDouble());
             default -> appendText(parser.getString());
         }
         RowMemory.reserveRow(output.length());
@@ -53,10 +55,15 @@ final class JsonNormalizer {
         output.writeBytes(text.getBytes(UTF_8));
     }
 
-    private static String formatInteger(BigInteger value) {
+    private String formatInteger(BigInteger value) {
         return value.bitLength() <= (value.signum() < 0 ? Long.SIZE - 1 : Long.SIZE)
                 ? value.toString()
-                : JsonText.formatDouble(value.doubleValue());
+                : formatDouble();
+    }
+
+    private String formatDouble() {
+        return JsonText.formatDouble(
+                isApproximate ? ApproximateDoubleParser.parseNumber(parser.getString()) : parser.getDoubleValue());
     }
 
     private void appendArray(int depth) {
