@@ -13,6 +13,17 @@ Models that tested the connectors and read earlier reports found these. Each fix
 
 **Cost.** About 35 more bytes for each such update, and a scan for each on the replica.
 
-**Limit.** The columns are not renamed first if the same statement drops a column that has a new name, or an expression that reads a renamed column.
+## Generated sequences
 
-**Tests.** `DerivedStatementIT` and `AlterQueryTest`. The two Debezium scripts use a model of its parser.
+`SchemaChangeSequence` then ran seeded DDL under a replica, Debezium itself and a former source. Nine of its first 12 seeds failed.
+
+| Cause | Fix |
+|---|---|
+| Debezium loses a column when two exchange their names. No order of the clauses helps. | A first statement gives a temporary name to each column whose name another takes. It replaces the split for moved columns above. |
+| MySQL copies a table for a `CHANGE COLUMN` with an expression default, and then refuses to rename a foreign key's column. | `RENAME COLUMN` |
+| A new `CHECK` or foreign key did not count as another change beside such a rename. | It does. |
+| MySQL copies a table at every change while an enforced `CHECK` reads a temporal, `ENUM` or `SET` column, so it cannot rename a key's column at all. | The renaming statement drops the constraint, and the last one adds it. |
+
+**Limit.** A column is not renamed first while a generated column reads it, which the same statement must then drop or change.
+
+**Tests.** `DerivedStatementIT`, `AlterQueryTest`, `GeneratedSchemaChangeIT` and `GeneratedWayBackIT`. The two Debezium scripts use a model of its parser.

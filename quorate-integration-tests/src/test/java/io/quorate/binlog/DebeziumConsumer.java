@@ -28,6 +28,7 @@ final class DebeziumConsumer implements AutoCloseable {
     /** The values of the columns by name, by the key of their row, by table. */
     private final Map<String, Map<String, Map<String, String>>> tables = new TreeMap<>();
 
+    private final Map<String, List<String>> lastColumnNames = new TreeMap<>();
     private final List<String> statements = new ArrayList<>();
     private final Properties properties = new Properties();
     private CompletableFuture<String> completion;
@@ -84,6 +85,11 @@ final class DebeziumConsumer implements AutoCloseable {
             Map<String, Map<String, String>> rows =
                     tables.computeIfAbsent(value.getStruct("source").getString("table"), _ -> new TreeMap<>());
             Struct after = value.getStruct("after");
+            if (after != null) {
+                lastColumnNames.put(
+                        value.getStruct("source").getString("table"),
+                        after.schema().fields().stream().map(Field::name).toList());
+            }
             if (record.key() == null) {
                 rows.clear();
             } else if (after == null) {
@@ -117,6 +123,11 @@ final class DebeziumConsumer implements AutoCloseable {
 
     synchronized Map<String, Map<String, String>> copyRows(String table) {
         return new TreeMap<>(tables.getOrDefault(table, Map.of()));
+    }
+
+    /** Returns the columns of the last row that was written to {@code table}, in their order. */
+    synchronized List<String> listLastColumnNames(String table) {
+        return lastColumnNames.getOrDefault(table, List.of());
     }
 
     synchronized List<String> listStatements() {

@@ -1,21 +1,25 @@
 package io.quorate.binlog;
 
 import static io.quorate.testing.SqlAssertions.executeSql;
+import static io.quorate.testing.SqlAssertions.queryString;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.quorate.testing.BinlogPosition;
 import io.quorate.testing.ClusterFixture;
+import io.quorate.testing.ExpectedFailure;
 import io.quorate.testing.MysqlReplica;
 import io.quorate.testing.MysqlServer;
 import io.quorate.testing.Polling;
 import io.quorate.testing.TableComparison;
+import java.math.BigInteger;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.time.Instant;
-import java.time.ZoneId;
-import java.time.zone.ZoneOffsetTransition;
-import java.time.zone.ZoneRules;
+import java.util.Collections;
 import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -23,6 +27,7 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Changes that a MySQL replica would refuse, or run with another result, if the log had them in their plainest form. */
@@ -46,24 +51,7 @@ class DerivedStatementIT {
 
     @BeforeAll
     static void loadTimeZone() throws SQLException {
-        try (Connection mysql = MYSQL.openConnection()) {
-            executeSql(
-                    mysql,
-                    "USE mysql",
-                    "INSERT INTO time_zone VALUES (1, 'N')",
-                    "INSERT INTO time_zone_name VALUES ('%s', 1)".formatted(ZONE),
-                    "INSERT INTO time_zone_transition_type VALUES (1, 0, 3600, 0, 'CET'), (1, 1, 7200, 1, 'CEST')");
-            ZoneRules rules = ZoneId.of(ZONE).getRules();
-            Instant time = Instant.parse("2020-01-01T00:00:00Z");
-            for (int count = 0; count < 34; count++) {
-                ZoneOffsetTransition transition = rules.nextTransition(time);
-                time = transition.getInstant();
-                executeSql(
-                        mysql,
-                        "INSERT INTO time_zone_transition VALUES (1, %d, %d)"
-                                .formatted(time.getEpochSecond(), transition.isGap() ? 1 : 0));
-            }
-        }
+        MYSQL.loadTimeZone(ZONE);
     }
 
     @BeforeEach
@@ -196,6 +184,27 @@ class DerivedStatementIT {
         assertSameState();
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "RENAME COLUMN parent TO owner",
+                "RENAME COLUMN parent TO note, RENAME COLUMN note TO parent",
+                "DROP note, RENAME COLUMN parent TO note",
+                "DROP CHECK positive, RENAME COLUMN parent TO owner"
+            })
+    void renamesColumnOfForeignKeyBesideChecks(String clauses) throws SQLException {
+        executeScript("""
+                CREATE TABLE t (id INT PRIMARY KEY, parent INT, note INT DEFAULT (2), day DATE, CHECK (day > '2000-01-01'),
+                  FOREIGN KEY (parent) REFERENCES t (id));
+                INSERT INTO t VALUES (1, 1, 3, '2024-01-01')""");
+        if (clauses.contains("positive")) {
+            executeScript("ALTER TABLE t ADD CONSTRAINT positive CHECK (parent > 0)");
+        }
+        executeScript("ALTER TABLE t " + clauses);
+
+        assertSameState();
+    }
+
     @Test
     void movesUniqueValuesInTableWithoutKey() throws SQLException {
         executeScript("""
@@ -203,6 +212,102 @@ class DerivedStatementIT {
                 BEGIN; UPDATE seat SET number = number + 1 ORDER BY number DESC; COMMIT""");
 
         assertSameState();
+    }
+
+    @Test
+    void convertsTextToJsonWithTheNumbersOfMysql() throws SQLException {
+        Random random = new Random(1);
+        executeScript("CREATE TABLE t (id INT PRIMARY KEY, document TEXT); INSERT INTO t VALUES "
+                + IntStream.range(0, 3000)
+                        .mapToObj(id ->
+                                "(%d, '[%s, %s]')".formatted(id, random.nextDouble(-90, 90), generateNumber(random)))
+                        .collect(joining(", ")));
+        executeScript("ALTER TABLE t MODIFY document JSON");
+
+        assertSameState();
+    }
+
+    private static String generateNumber(Random random) {
+        return (random.nextBoolean() ? "-" : "")
+                + new BigInteger(random.nextInt(80), random)
+                + (random.nextInt(4) == 0
+                        ? ""
+                        : "." + "0".repeat(random.nextInt(3)) + new BigInteger(random.nextInt(80), random))
+                + (random.nextBoolean() ? "" : "e" + random.nextInt(-340, 280));
+    }
+
+    @Test
+    void revertsConversionOfJsonExactly() throws SQLException {
+        String number = "-9.091608338027143";
+        executeScript(
+                "CREATE TABLE t (id INT PRIMARY KEY, document JSON); INSERT INTO t VALUES (1, '%s')".formatted(number));
+        CLUSTER.runCommand(
+                        "migration",
+                        "start",
+                        "ALTER TABLE t MODIFY document TEXT",
+                        "--database=shop",
+                        "--id=text",
+                        "--wait")
+                .assertExitCode(0);
+        CLUSTER.runCommand("migration", "revert", "text", "--wait").assertExitCode(0);
+
+        try (Connection source = CLUSTER.connectToPrimary("g1");
+                Connection mysql = MYSQL.openConnection()) {
+            assertThat(queryString(source, "SELECT document FROM shop.t")).isEqualTo(number);
+            replica.waitUntilCurrent(source);
+            String replicated = queryString(mysql, "SELECT document FROM shop.t");
+            ExpectedFailure.assertStillFails(
+                    "bug-json-doubles-differ-on-replica",
+                    () -> assertThat(replicated).isEqualTo(number));
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"ENUM, 256", "SET, 9"})
+    void omitsForeignKeyWhileLabelsHaveDifferentSizes(String kind, int labelCount) throws SQLException {
+        String longType =
+                IntStream.range(0, labelCount).mapToObj("'v%d'"::formatted).collect(joining(",", kind + "(", ")"));
+        executeScript("""
+                CREATE TABLE parent (code %1$s('v0') PRIMARY KEY);
+                CREATE TABLE child (code %1$s('v0'), FOREIGN KEY (code) REFERENCES parent (code));
+                CREATE TABLE other (code %2$s, FOREIGN KEY (code) REFERENCES parent (code));
+                SET foreign_key_checks = 0; ALTER TABLE child MODIFY code %2$s""".formatted(kind, longType));
+        replica.assertSameTables("shop");
+        executeScript("SET foreign_key_checks = 0; ALTER TABLE parent MODIFY code " + longType);
+
+        assertSameState();
+    }
+
+    /** The replica's table stands for that of an import's source. */
+    @ParameterizedTest
+    @CsvSource({
+        "ROW_FORMAT=COMPACT, ADD KEY (email)",
+        "ROW_FORMAT=REDUNDANT, MODIFY name VARCHAR(192)",
+        "KEY_BLOCK_SIZE=8, ADD KEY (email(192))"
+    })
+    void indexesLongColumnInAnyRowFormat(String option, String clause) throws SQLException {
+        executeScript("CREATE TABLE t (id INT PRIMARY KEY, email VARCHAR(255), name VARCHAR(191) UNIQUE)");
+        replica.assertSameTables("shop");
+        try (Connection mysql = MYSQL.openConnection()) {
+            executeSql(mysql, "ALTER TABLE shop.t " + option);
+        }
+
+        executeScript("ALTER TABLE t " + clause);
+        assertSameState();
+    }
+
+    @Test
+    void replicatesRowAboveHalfOfAnInnodbPage() throws SQLException {
+        executeScript(IntStream.range(0, 60)
+                .mapToObj("c%d VARCHAR(60)"::formatted)
+                .collect(joining(", ", "CREATE TABLE t (", ")")));
+        replica.assertSameTables("shop");
+        executeScript("INSERT INTO t VALUES (" + String.join(", ", Collections.nCopies(60, "REPEAT('€', 60)")) + ")");
+
+        Throwable failure = catchThrowable(() -> replica.assertSameTables("shop"));
+        ExpectedFailure.assertStillFails(
+                "bug-wide-row-stops-replica", () -> assertThat(failure).isNull());
+        assertThat(replica.readStatus("Last_SQL_Errno")).isEqualTo("1118");
     }
 
     private static void executeScript(String script) throws SQLException {

@@ -78,6 +78,27 @@ public record MysqlReplica(MysqlServer server, ClusterFixture cluster) {
         }
     }
 
+    /** Compares the definitions as well as the rows. */
+    public void assertSameDatabase(String database) throws SQLException {
+        try (Connection source = cluster.connectToPrimary("g1");
+                Connection replica = server.openConnection()) {
+            waitUntilCurrent(source);
+            SchemaComparison.assertSameDefinitions(replica, source, database);
+            TableComparison.assertSameTables(replica, source, database);
+        }
+    }
+
+    /** Drops them on both sides, also after the replica has stopped at an error. */
+    public void stopAndDropDatabases(String... databases) throws SQLException {
+        try (Connection replica = server.openConnection()) {
+            executeSql(replica, "STOP REPLICA", "RESET REPLICA ALL", "SET sql_log_bin = 0");
+            for (String database : databases) {
+                executeSql(replica, "DROP DATABASE IF EXISTS " + database);
+                cluster.executeSql("g1", "DROP DATABASE IF EXISTS " + database);
+            }
+        }
+    }
+
     public void assertSameTables(String database) throws SQLException {
         try (Connection source = cluster.connectToPrimary("g1");
                 Connection replica = server.openConnection()) {

@@ -1,5 +1,6 @@
 package io.quorate.testing;
 
+import static io.quorate.testing.SqlAssertions.executeSql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.abort;
 
@@ -14,6 +15,10 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.zone.ZoneOffsetTransition;
+import java.time.zone.ZoneRules;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -84,6 +89,33 @@ public final class MysqlServer implements BeforeAllCallback, AfterAllCallback {
     /** Connects as root with Connector/J. */
     public synchronized Connection openConnection() throws SQLException {
         return DriverManager.getConnection("jdbc:mysql://127.0.0.1:" + getPort() + "/", "root", password);
+    }
+
+    /** Loads the rules from 2020 to 2036 of one zone that has summer time in the northern hemisphere. */
+    public void loadTimeZone(String name) throws SQLException {
+        ZoneRules rules = ZoneId.of(name).getRules();
+        Instant time = Instant.parse("2020-01-01T00:00:00Z");
+        ZoneOffsetTransition first = rules.nextTransition(time);
+        try (Connection connection = openConnection()) {
+            executeSql(
+                    connection,
+                    "SET sql_log_bin = 0",
+                    "USE mysql",
+                    "INSERT INTO time_zone VALUES (1, 'N')",
+                    "INSERT INTO time_zone_name VALUES ('%s', 1)".formatted(name),
+                    "INSERT INTO time_zone_transition_type VALUES (1, 0, %d, 0, 'STD'), (1, 1, %d, 1, 'DST')"
+                            .formatted(
+                                    first.getOffsetBefore().getTotalSeconds(),
+                                    first.getOffsetAfter().getTotalSeconds()));
+            for (int count = 0; count < 34; count++) {
+                ZoneOffsetTransition transition = rules.nextTransition(time);
+                time = transition.getInstant();
+                executeSql(
+                        connection,
+                        "INSERT INTO time_zone_transition VALUES (1, %d, %d)"
+                                .formatted(time.getEpochSecond(), transition.isGap() ? 1 : 0));
+            }
+        }
     }
 
     public int getPort() {

@@ -115,7 +115,7 @@ class FaultBenchIT {
                 getTables().commitCatalog(editor, batch);
                 writeBatch();
                 java.util.concurrent.locks.LockSupport.parkNanos(20_000_000);
-                editor = getTables().editCatalog();
+                editor = getTables().editCatalog(groupVersion);
                 editor.replaceTable(target, autoIncrement);
                 """);
 

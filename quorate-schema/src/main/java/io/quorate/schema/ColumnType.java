@@ -85,6 +85,15 @@ public record ColumnType(
         return kind.isText() || kind.isEnumOrSet();
     }
 
+    /** Returns the size of an ENUM or SET value in MySQL. */
+    public int getLabelByteCount() {
+        int labelCount = enumValues.size();
+        if (kind != TypeKind.SET) {
+            return labelCount < 256 ? 1 : 2;
+        }
+        return labelCount > Integer.SIZE ? Long.BYTES : Math.ceilDiv(labelCount, Byte.SIZE);
+    }
+
     /** Returns the largest size of a string or JSON value, in bytes of the type's character set. */
     public long getMaxByteLength() {
         return kind.isLargeObject()

@@ -15,8 +15,8 @@ import java.util.stream.Stream;
  * foreign_key_checks=0} (journal/foreign-keys.md).
  *
  * @param matchOption NONE, PARTIAL or FULL. As in MySQL, it has no effect.
- * @param isWidened whether a child column has a wider integer type than its parent column, which MySQL refuses. The
- *     catalog maintains it.
+ * @param isWidened whether a child column has a wider integer type than its parent column or, from group version 5 on,
+ *     an ENUM or SET of another size. MySQL refuses both. The catalog maintains it.
  */
 public record ForeignKey(
         String name,

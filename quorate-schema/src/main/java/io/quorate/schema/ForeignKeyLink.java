@@ -106,9 +106,19 @@ public record ForeignKeyLink(
         return key.referencesTable(child);
     }
 
-    /** See {@link ForeignKey#isWidened}. */
+    /** Returns whether a child column has a wider integer type than its parent column. */
     public boolean isWidened() {
         return findWidenedPart().isPresent();
+    }
+
+    /** Returns whether appended labels make an ENUM or SET larger in MySQL on one side than on the other. */
+    public boolean hasDifferentLabelSizes() {
+        List<Column> childColumns = listChildColumns();
+        List<Column> parentColumns = listParentColumns();
+        return IntStream.range(0, childColumns.size())
+                .filter(part -> childColumns.get(part).type().kind().isEnumOrSet())
+                .anyMatch(part -> childColumns.get(part).type().getLabelByteCount()
+                        != parentColumns.get(part).type().getLabelByteCount());
     }
 
     /** Throws error 3780 if the link {@link #isWidened}. */

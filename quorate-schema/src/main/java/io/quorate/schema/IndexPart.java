@@ -14,4 +14,11 @@ public record IndexPart(int columnId, int prefixLength, boolean descending) {
     public boolean isPrefix() {
         return prefixLength != 0;
     }
+
+    /** Returns the largest size of this part of a string column of {@code type}. */
+    public long getMaxByteLength(ColumnType type) {
+        return isPrefix()
+                ? (long) prefixLength * type.collation().getCharacterSet().getMaxBytesPerCharacter()
+                : type.getMaxByteLength();
+    }
 }

@@ -276,7 +276,7 @@ public final class Applier {
     }
 
     private ApplyResult applyCatalogEntry(long index, CatalogEntry entry) {
-        CatalogEditor editor = getTables().editCatalog();
+        CatalogEditor editor = getTables().editCatalog(groupVersion);
         for (CatalogChange change : entry.changes()) {
             List<Long> tableIds = change.listAffectedTableIds(getCatalog());
             tableIds.forEach(this::blockIfStaged);
@@ -332,7 +332,7 @@ public final class Applier {
      * old definition uses. Throws {@code SqlException}, having changed nothing, if the catalog cannot hold it.
      */
     public void replaceTable(TableDefinition target, long autoIncrement) {
-        CatalogEditor editor = getTables().editCatalog();
+        CatalogEditor editor = getTables().editCatalog(groupVersion);
         editor.replaceTable(target, autoIncrement);
         editor.listDependentIds().forEach(tableGuard::accept);
         getTables().commitCatalog(editor, batch);
@@ -340,7 +340,7 @@ public final class Applier {
 
     /** Like {@link #replaceTable}, before the keyspaces of {@code target} are complete. No other writes may be staged. */
     public void replaceTableAndStageWrites(TableDefinition target, long minAutoIncrement) {
-        CatalogEditor editor = getTables().editCatalog();
+        CatalogEditor editor = getTables().editCatalog(groupVersion);
         editor.replaceTable(target, minAutoIncrement);
         editor.listDependentIds().forEach(tableGuard::accept);
         getTables().startStaging(getCurrentIndex(), target);

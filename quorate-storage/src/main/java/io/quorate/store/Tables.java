@@ -189,8 +189,8 @@ final class Tables {
         batch.putMetadata(LAST_ID_KEY, id);
     }
 
-    CatalogEditor editCatalog() {
-        return new CatalogEditor(catalog, lastId);
+    CatalogEditor editCatalog(GroupVersion groupVersion) {
+        return new CatalogEditor(catalog, lastId, groupVersion);
     }
 
     /** Creates the new keyspaces of {@code nextCatalog} in the shared column family, if they cannot have their own. */

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import io.quorate.schema.CheckConstraint;
 import io.quorate.schema.Collation;
 import io.quorate.schema.Column;
+import io.quorate.schema.ColumnType;
 import io.quorate.schema.ForeignKey;
 import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.SqlQuoting;
@@ -31,6 +32,8 @@ import org.jspecify.annotations.Nullable;
  * none, and it can use syntax, defaults and names that MySQL resolves differently.
  */
 final class AlterQuery {
+    private static final int MAX_COMPACT_KEY_PART_BYTES = 767;
+
     private final TableDefinition source;
     private final TableDefinition target;
     private final ZoneId zone;
@@ -76,6 +79,11 @@ final class AlterQuery {
             // MySQL can change a collation in place, and then keeps outdated generated values and the padding of CHAR.
             clauses.add("ALGORITHM=COPY");
         }
+        if (isVersion5 && hasLongKeyPart(target) && !hasLongKeyPart(source)) {
+            // The former source of an import can have ROW_FORMAT=COMPACT. A compressed table must give up its block
+            // size.
+            clauses.add("ROW_FORMAT=DYNAMIC KEY_BLOCK_SIZE=0");
+        }
         if (isRenamed) {
             clauses.add("RENAME TO " + DdlQueries.formatName(target));
         }
@@ -85,6 +93,16 @@ final class AlterQuery {
                 true,
                 zone,
                 startTime);
+    }
+
+    private static boolean hasLongKeyPart(TableDefinition table) {
+        return table.declaredIndexes().stream()
+                .flatMap(index -> index.parts().stream())
+                .anyMatch(part -> {
+                    ColumnType type =
+                            table.findColumnById(part.columnId()).orElseThrow().type();
+                    return type.kind().isString() && part.getMaxByteLength(type) > MAX_COMPACT_KEY_PART_BYTES;
+                });
     }
 
     private boolean recomputesGeneratedColumn() {
@@ -170,9 +188,19 @@ final class AlterQuery {
                     .map(Map.Entry::getKey)
                     .findFirst()
                     .orElse(changesByOldName.keySet().iterator().next());
-            clauses.add(formatChange(oldName, requireNonNull(changesByOldName.remove(oldName))));
+            Column column = requireNonNull(changesByOldName.remove(oldName));
+            // MySQL can copy the table for CHANGE COLUMN, and then refuses to rename a column of a foreign key.
+            clauses.add(
+                    isVersion5 && changesOnlyName(column)
+                            ? "RENAME COLUMN " + quoteIdentifier(oldName) + " TO " + quoteIdentifier(column.name())
+                            : formatChange(oldName, column));
             heldNames.remove(normalizeName(oldName));
         }
+    }
+
+    private boolean changesOnlyName(Column column) {
+        Column previous = source.findColumnById(column.id()).orElseThrow();
+        return formatColumn(previous.withName(column.name())).equals(formatColumn(column));
     }
 
     private String normalizeName(String columnName) {

@@ -22,6 +22,7 @@ import io.quorate.schema.RowIdColumn;
 import io.quorate.schema.RowNumberColumn;
 import io.quorate.schema.TableChange;
 import io.quorate.schema.TableDefinition;
+import io.quorate.schema.TypeKind;
 import io.quorate.schema.codec.RowCodec;
 import io.quorate.schema.value.Binary;
 import io.quorate.sql.ddl.AlterPlan;
@@ -194,13 +195,13 @@ final class MigrationPlanner {
 
     /** Returns an unfinished migration of a child whose definition the cut-over of {@code plan} changes. Apply would refuse that. */
     Optional<Migration> findDependentMigration(MigrationPlan plan) {
-        return RelatedTables.listDependentIds(store.getCatalog(), plan).stream()
+        return RelatedTables.listDependentIds(store.getCatalog(), store.getGroupVersion(), plan).stream()
                 .flatMap(tableId -> migrations.get().findQueueHead(tableId).stream())
                 .findFirst();
     }
 
     RelatedTables findRelatedTables(MigrationSpec spec, MigrationPlan plan) {
-        return RelatedTables.findTables(store.getCatalog(), spec, plan);
+        return RelatedTables.findTables(store.getCatalog(), store.getGroupVersion(), spec, plan);
     }
 
     /** Returns the layouts that the table may have at the start of a new migration, since each earlier one can roll back. */
@@ -242,7 +243,18 @@ final class MigrationPlanner {
         MigrationPlan resolved =
                 new MigrationPlan(plan.layoutVersion(), plan.source(), target, plan.autoIncrement(), plan.rules());
 
-        return recordFormerKey(DataLossRules.addRules(resolved, spec)).withConversionRules(store.getGroupVersion());
+        MigrationPlan ruled = recordFormerKey(DataLossRules.addRules(resolved, spec));
+        // A revert must restore the documents exactly, and version 5 would round their numbers.
+        return spec.revertedId() != null && convertsToJson(resolved)
+                ? ruled.withRule(MigrationPlan.Rule.VERSION_3_CONVERSION)
+                : ruled.withConversionRules(store.getGroupVersion());
+    }
+
+    private static boolean convertsToJson(MigrationPlan plan) {
+        return plan.target().columns().stream()
+                .filter(column -> column.type().kind() == TypeKind.JSON)
+                .flatMap(column -> plan.source().findColumnById(column.id()).stream())
+                .anyMatch(column -> column.type().kind() != TypeKind.JSON);
     }
 
     private MigrationPlan planLayout(MigrationSpec spec, Instant time) {

@@ -4,6 +4,7 @@ import io.quorate.base.SqlException;
 import io.quorate.migration.MigrationPlan;
 import io.quorate.migration.MigrationSpec;
 import io.quorate.schema.TableDefinition;
+import io.quorate.store.GroupVersion;
 import io.quorate.store.catalog.Catalog;
 import io.quorate.store.catalog.CatalogEditor;
 import java.util.List;
@@ -18,7 +19,8 @@ import java.util.Objects;
 record RelatedTables(List<Long> parentIds, List<Long> dependentIds) {
     static final RelatedTables NONE = new RelatedTables(List.of(), List.of());
 
-    static RelatedTables findTables(Catalog catalog, MigrationSpec spec, MigrationPlan plan) {
+    static RelatedTables findTables(
+            Catalog catalog, GroupVersion groupVersion, MigrationSpec spec, MigrationPlan plan) {
         long tableId = plan.source().id();
         List<Long> parentIds = spec.listValidatedKeys(plan).stream()
                 .map(key ->
@@ -30,17 +32,17 @@ record RelatedTables(List<Long> parentIds, List<Long> dependentIds) {
                 .toList();
         return new RelatedTables(
                 parentIds,
-                listDependentIds(catalog, plan).stream()
+                listDependentIds(catalog, groupVersion, plan).stream()
                         .filter(id -> !parentIds.contains(id))
                         .toList());
     }
 
     /** Returns the children whose definitions the cut-over changes, also those that are parents. */
-    static List<Long> listDependentIds(Catalog catalog, MigrationPlan plan) {
+    static List<Long> listDependentIds(Catalog catalog, GroupVersion groupVersion, MigrationPlan plan) {
         if (!catalog.hasForeignKeys()) {
             return List.of();
         }
-        CatalogEditor trial = CatalogEditor.createTrial(catalog);
+        CatalogEditor trial = CatalogEditor.createTrial(catalog, groupVersion);
         try {
             trial.replaceTable(plan.target(), 0);
             return trial.listDependentIds();

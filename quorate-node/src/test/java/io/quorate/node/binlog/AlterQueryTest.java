@@ -23,7 +23,7 @@ class AlterQueryTest {
     @Test
     void releasesNameBeforeItIsTakenInAnotherCase() {
         assertThat(deriveQuery("CHANGE Qty old INT, CHANGE Price qty INT", true).text())
-                .containsSubsequence("`Qty` `old`", "`Price` `qty`");
+                .containsSubsequence("`Qty` TO `old`", "`Price` TO `qty`");
     }
 
     @Test

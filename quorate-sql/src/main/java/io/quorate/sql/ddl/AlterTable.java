@@ -117,6 +117,8 @@ public record AlterTable(TableName table, TableClauses clauses) implements DdlSt
         TableDefinition target = new TableChange(
                         source, InstantScaleChange.planColumns(change, forcesRewrite(), mayRaiseScale))
                 .planTarget(forcesRewrite());
+        InnodbNames.checkNewNames(source, target);
+        GeneratedColumnRules.checkDefaultOrder(source, target);
         // A table of an earlier release can already have such a key.
         if (TableValidator.hasInvisibleCandidateKey(target) && !TableValidator.hasInvisibleCandidateKey(source)) {
             throw TableValidator.createInvisibleKeyError();

@@ -84,6 +84,7 @@ final class CatalogChangePlanner {
 
     private List<CatalogChange> planCreateDatabase(DdlStatement.CreateDatabase create) {
         String name = create.database().name();
+        InnodbNames.checkDatabaseName(name);
         return catalog.findDatabase(name) == null
                 ? List.of(new CatalogChange.CreateDatabase(create.database()))
                 : skipOrThrow(
@@ -121,7 +122,7 @@ final class CatalogChangePlanner {
             }
         }
         if (catalog.hasForeignKeys()) {
-            CatalogEditor trial = CatalogEditor.createTrial(catalog);
+            CatalogEditor trial = CatalogEditor.createTrial(catalog, groupVersion);
             changes.forEach(trial::applyChange);
             trial.linkForeignKeys();
             tableIds.addAll(trial.listDependentIds());
@@ -182,6 +183,8 @@ final class CatalogChangePlanner {
         if (catalog.findTable(table.database(), table.name()) != null) {
             return skipOrThrow(ifNotExists, ErrorCode.TABLE_EXISTS, "Table '" + table.name() + "' already exists");
         }
+        InnodbNames.checkNewNames(null, table);
+        GeneratedColumnRules.checkDefaultOrder(null, table);
         TableDefinition resolved = createForeignKeyRules().resolveCreation(table);
         CheckNames.checkAvailable(table, catalog.listTables(table.database()));
         CheckNames.checkAvailable(table, migrationTargets);
@@ -218,6 +221,7 @@ final class CatalogChangePlanner {
                 throw new SqlException(
                         ErrorCode.TABLE_EXISTS, "Table '" + rename.target().name() + "' already exists");
             }
+            InnodbNames.checkTableName(rename.target().name());
             tableIds.remove(rename.source());
             changes.add(new CatalogChange.RenameTable(
                     tableId, rename.target().database(), rename.target().name()));

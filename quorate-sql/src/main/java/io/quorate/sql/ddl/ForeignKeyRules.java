@@ -57,7 +57,7 @@ public record ForeignKeyRules(Catalog catalog, GroupVersion groupVersion, Foreig
             }
         }
         checkRenames(new TableChange(source, resolved));
-        CatalogEditor trial = CatalogEditor.createTrial(catalog);
+        CatalogEditor trial = CatalogEditor.createTrial(catalog, groupVersion);
         trial.replaceTable(resolved, 0);
         return requireNonNull(trial.buildCatalog().findTable(target.id()));
     }

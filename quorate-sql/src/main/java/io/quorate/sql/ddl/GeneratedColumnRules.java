@@ -11,6 +11,7 @@ import io.quorate.schema.StoredExpression;
 import io.quorate.schema.TableDefinition;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** MySQL's rules for defining and changing generated columns. */
 final class GeneratedColumnRules {
@@ -74,12 +75,34 @@ final class GeneratedColumnRules {
         if (table.columns().stream()
                 .skip(table.findColumnPositionById(column.id()))
                 .anyMatch(later -> later.isGenerated() && expression.columnIds().contains(later.id()))) {
-            throw new SqlException(
-                    ErrorCode.GENERATED_COLUMN_ORDER,
-                    "Generated column '" + column.name()
-                            + "' can refer only to generated columns defined prior to it.");
+            throw createOrderError(column, "generated columns");
         }
         return column.withDefault(new ColumnDefault.Generated(expression, generated.stored()));
+    }
+
+    /** Throws error 3107 if a generated column newly precedes an operand with an expression default. An earlier release accepted that. */
+    static void checkDefaultOrder(@Nullable TableDefinition source, TableDefinition target) {
+        for (Column column : target.columns()) {
+            if (readsLaterDefault(target, column.id()) && (source == null || !readsLaterDefault(source, column.id()))) {
+                throw createOrderError(column, "columns with an expression default");
+            }
+        }
+    }
+
+    private static boolean readsLaterDefault(TableDefinition table, int columnId) {
+        return table.findColumnById(columnId).flatMap(Column::findExpression).stream()
+                .flatMap(expression -> table.columns().stream()
+                        .skip(table.findColumnPositionById(columnId))
+                        .filter(later -> expression.columnIds().contains(later.id())))
+                .map(Column::defaultValue)
+                .anyMatch(value ->
+                        value instanceof ColumnDefault.Call || value instanceof ColumnDefault.ConstantExpression);
+    }
+
+    private static SqlException createOrderError(Column column, String operands) {
+        return new SqlException(
+                ErrorCode.GENERATED_COLUMN_ORDER,
+                "Generated column '%s' can refer only to %s defined prior to it.".formatted(column.name(), operands));
     }
 
     private static SqlException createActionError(String action, Column column) {

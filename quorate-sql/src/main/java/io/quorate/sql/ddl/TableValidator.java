@@ -153,10 +153,7 @@ final class TableValidator {
     }
 
     private static long getPartSize(ColumnType type, IndexPart part) {
-        return part.isPrefix()
-                ? (long) part.prefixLength()
-                        * type.collation().getCharacterSet().getMaxBytesPerCharacter()
-                : getValueSize(type);
+        return part.isPrefix() ? part.getMaxByteLength(type) : getValueSize(type);
     }
 
     private static void validateAutoIncrement(TableDefinition table) {
@@ -208,10 +205,7 @@ final class TableValidator {
         return switch (type.kind().getFamily()) {
             case TEXT, BINARY, JSON -> type.getMaxByteLength();
             case DECIMAL -> getPackedSize(type.length() - type.scale()) + getPackedSize(type.scale());
-            case ENUM ->
-                type.kind() == TypeKind.SET
-                        ? getSetSize(type.enumValues().size())
-                        : getCounterSize(type.enumValues().size());
+            case ENUM -> type.getLabelByteCount();
             default -> type.kind().getByteWidth() + Math.ceilDiv(type.scale(), 2L);
         };
     }
@@ -222,9 +216,5 @@ final class TableValidator {
 
     private static int getCounterSize(long maxValue) {
         return maxValue < 256 ? 1 : 2;
-    }
-
-    private static int getSetSize(int memberCount) {
-        return memberCount > Integer.SIZE ? Long.BYTES : Math.ceilDiv(memberCount, Byte.SIZE);
     }
 }

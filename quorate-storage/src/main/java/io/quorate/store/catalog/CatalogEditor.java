@@ -6,6 +6,7 @@ import io.quorate.schema.DatabaseDefinition;
 import io.quorate.schema.ForeignKeyLink;
 import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.TableDefinition;
+import io.quorate.store.GroupVersion;
 import io.quorate.store.catalog.Catalog.VersionedTable;
 import io.quorate.store.catalog.CatalogChange.AlterDatabase;
 import io.quorate.store.catalog.CatalogChange.CreateDatabase;
@@ -26,6 +27,7 @@ import java.util.function.UnaryOperator;
 /** Derives the next catalog without side effects. An invalid change throws {@code SqlException}. */
 public final class CatalogEditor {
     private final long schemaVersion;
+    private final GroupVersion groupVersion;
     private final Map<String, DatabaseDefinition> databases = new HashMap<>();
     private final Map<Long, VersionedTable> tables;
     private final Map<Long, Long> autoIncrements = new HashMap<>();
@@ -33,7 +35,8 @@ public final class CatalogEditor {
     private long lastId;
 
     /** {@code lastId} is the highest table or keyspace id assigned so far. */
-    public CatalogEditor(Catalog catalog, long lastId) {
+    public CatalogEditor(Catalog catalog, long lastId, GroupVersion groupVersion) {
+        this.groupVersion = groupVersion;
         this.schemaVersion = catalog.getSchemaVersion() + 1;
         this.tables = new HashMap<>(catalog.getVersionedTables());
         this.lastId = lastId;
@@ -41,8 +44,8 @@ public final class CatalogEditor {
     }
 
     /** Returns an editor for a prediction, whose new ids are not the ones that apply assigns. */
-    public static CatalogEditor createTrial(Catalog catalog) {
-        return new CatalogEditor(catalog, Long.MAX_VALUE / 2);
+    public static CatalogEditor createTrial(Catalog catalog, GroupVersion groupVersion) {
+        return new CatalogEditor(catalog, Long.MAX_VALUE / 2, groupVersion);
     }
 
     public void applyChange(CatalogChange change) {
@@ -87,10 +90,13 @@ public final class CatalogEditor {
             TableDefinition parent =
                     catalog.findTable(key.parent().database(), key.parent().table());
             return parent != null && (isChanged(catalog, parent) || isChanged(catalog, child))
-                    ? key.withWidened(
-                            ForeignKeyLink.resolveKey(child, key, parent).isWidened())
+                    ? key.withWidened(isWidened(ForeignKeyLink.resolveKey(child, key, parent)))
                     : key;
         }));
+    }
+
+    private boolean isWidened(ForeignKeyLink link) {
+        return link.isWidened() || (groupVersion.isAtLeast(GroupVersion.V5) && link.hasDifferentLabelSizes());
     }
 
     private boolean isChanged(Catalog catalog, TableDefinition table) {
