@@ -62,6 +62,7 @@ final class PriorityRequests {
                 WaitForGraph.Wait wait = reader.createWait(
                         LockTable.WAIT_STATE, () -> List.of(request.transaction), request.closed.copy());
                 if (!reader.getWaits().closesCycle(wait)) {
+                    reader.getLocks().recordConflict();
                     reader.awaitSignal(wait, control, timeout.toNanos());
                 }
             }

@@ -104,6 +104,47 @@ class StatementWaitTest extends EngineTestBase {
                 .isEqualTo("198");
     }
 
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = ';',
+            value = {
+                "UPDATE (SELECT cart_id, COUNT(*) n FROM notes GROUP BY cart_id) counts STRAIGHT_JOIN carts ON id = cart_id SET total = n; 1, 2, 2",
+                "UPDATE notes STRAIGHT_JOIN carts ON carts.id = cart_id SET total = 1; 1, 1, 1"
+            })
+    void seesRowsThatHolderAddsToEarlierTableOfJoin(String statement, String expectedTotals) {
+        first.executeAll("BEGIN", "SELECT id FROM carts WHERE id = 2 FOR UPDATE");
+        second.executeAll(READ_COMMITTED);
+        var waiting = startWaitingStatement(statement);
+
+        first.executeAll("INSERT INTO notes (id, cart_id) VALUES (0, 2), (-1, 3), (-2, 3)", "COMMIT");
+
+        assertThat(getSummary(waiting)).isEqualTo("ok 3");
+        assertThat(first.execute("SELECT total FROM carts WHERE id <= 3").replace(';', ','))
+                .isEqualTo(expectedTotals);
+    }
+
+    @Test
+    void seesCommitOfQueuedWriter() {
+        TestSession writer = engine.openSession();
+        first.executeAll("BEGIN", "SELECT id FROM carts WHERE id BETWEEN 2 AND 3 FOR SHARE");
+        third.executeAll("BEGIN", "SELECT id FROM carts WHERE id BETWEEN 2 AND 3 FOR SHARE");
+        var write = writer.startStatement(
+                "UPDATE carts STRAIGHT_JOIN notes ON notes.id = carts.id SET total = 7, body = 'x' WHERE carts.id = 2");
+        waitForState(4, "Waiting for range lock; blocked by 1,3");
+        first.executeAll("COMMIT");
+        // The writer gets its priority once its first blocker has ended.
+        assertNoReply(write);
+        second.executeAll(READ_COMMITTED);
+        var repair = second.startStatement(
+                "UPDATE carts SET total = 0 WHERE id IN (1, 2) AND total > (SELECT COUNT(body) * 7 FROM notes WHERE id = carts.id)");
+        assertNoReply(repair);
+
+        third.executeAll("COMMIT");
+
+        assertThat(getSummary(write)).isEqualTo("ok 2");
+        assertThat(getSummary(repair)).isEqualTo("ok 0");
+    }
+
     @Test
     void keepsSnapshotOfEarlierStatement() {
         first.executeAll("BEGIN", "INSERT INTO items (cart_id, amount) VALUES (3, 10)");

@@ -39,6 +39,9 @@ public interface ExecutionContext extends EvaluationContext {
     /** Returns whether another transaction has written in a table of which the execution keeps a locking read. */
     boolean hasOutdatedCache();
 
+    /** Makes {@link #validateReads} restart the statement, because a row was written behind a scan during a wait. */
+    void recordMissedWrite();
+
     /** Restarts the statement under its locks, and returns only if that is impossible. */
     void restartForNewReads();
 

@@ -76,8 +76,6 @@ record HashLookup(PlanNode input, List<Expression> buildKeys, List<Expression> p
         RowHashTable table = new RowHashTable();
         if (input instanceof TableScan scan && scan.locksOnlyRows(context)) {
             state.changes = new HashTableChanges(scan, context, row -> computeKey(buildKeys, row, context));
-        } else {
-            context.recordCachedRead(input);
         }
         boolean isComplete = input.produceRows(context, row -> {
             Object key = computeKey(buildKeys, row, context);

@@ -49,14 +49,20 @@ public record LockingRead(
                 : lockRows(writes, context).stream().map(LockedRow::getValues).allMatch(consumer);
     }
 
-    /** Like {@link #produceRows} without a repeated scan, and locks no row beyond the last that {@code consumer} takes. */
+    /** Like {@link #produceRows}, but leaves a repetition to the statement, and locks no row beyond the last that {@code consumer} takes. */
     boolean streamRows(TableWrites writes, ExecutionContext context, Predicate<@Nullable Object[]> consumer) {
+        Transaction transaction = context.getTransaction();
+        LockingScan scan = new LockingScan(path, writes, mode, context);
+        int conflictCount = transaction.getLocks().getConflictCount();
         // Range locks protect the rows at REPEATABLE READ, so a query needs no memory for each of them.
-        return new LockingScan(path, writes, mode, context)
-                .visitRows(
-                        !context.getTransaction().isRepeatableRead(),
-                        false,
-                        row -> !matchesResidual(row, context) || consumer.test(row.getValues()));
+        boolean isExhausted = scan.visitRows(
+                !transaction.isRepeatableRead(),
+                false,
+                row -> !matchesResidual(row, context) || consumer.test(row.getValues()));
+        if (scan.hasMissedWrite() && transaction.getLocks().getConflictCount() != conflictCount) {
+            context.recordMissedWrite();
+        }
+        return isExhausted;
     }
 
     /** Returns the selected rows in order, each with its row lock. */

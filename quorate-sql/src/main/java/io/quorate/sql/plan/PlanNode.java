@@ -61,6 +61,7 @@ public sealed interface PlanNode extends RowSource
     record DerivedTable(PlanNode input, String alias) implements PlanNode {
         @Override
         public boolean produceRows(ExecutionContext context, Predicate<@Nullable Object[]> consumer) {
+            context.recordCachedRead(input);
             return input.produceRows(context, consumer);
         }
     }

@@ -381,6 +381,11 @@ final class Execution implements ExecutionContext, StatementContext {
     }
 
     @Override
+    public void recordMissedWrite() {
+        runner.validator.recordMissedWrite();
+    }
+
+    @Override
     public boolean hasOutdatedCache() {
         return runner.validator.hasOutdatedCache(this);
     }

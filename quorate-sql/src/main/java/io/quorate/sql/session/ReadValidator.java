@@ -8,8 +8,9 @@ import io.quorate.transaction.Transaction;
 import io.quorate.transaction.TransactionLocks;
 import io.quorate.transaction.TransactionManager;
 import io.quorate.transaction.WriteWatch;
+import java.util.HashMap;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +29,9 @@ final class ReadValidator {
     private @Nullable Transaction transaction;
 
     /** The tables of the attempt's cached locking reads. */
-    private List<WriteWatch> watches = List.of();
+    private @Nullable Map<Long, WriteWatch> watchesByTableId;
+
+    private boolean hasMissedWrite;
 
     private boolean hasEarlierSnapshot;
     private boolean hasUnreadSnapshot;
@@ -51,7 +54,8 @@ final class ReadValidator {
             firstReadConflictCount = NO_READ;
         }
         transaction = current;
-        watches = List.of();
+        watchesByTableId = null;
+        hasMissedWrite = false;
     }
 
     /** Returns whether the attempt has ended in {@link #restartForNewReads}, and its transaction continues with the next. */
@@ -115,17 +119,27 @@ final class ReadValidator {
     void recordCachedRead(Execution execution, PlanNode rows) {
         if (transaction != null && !transaction.isRepeatableRead()) {
             recordRead();
-            Stream<WriteWatch> added = TableScan.listScans(rows)
+            Map<Long, WriteWatch> watches = watchesByTableId != null ? watchesByTableId : new HashMap<>();
+            watchesByTableId = watches;
+            TableScan.listScans(rows)
                     .map(TableScan::table)
                     .filter(execution::locksRows)
-                    .map(table -> execution.getWrites(table).getLocker().watchWrites());
-            watches = Stream.concat(watches.stream(), added).toList();
+                    .forEach(table -> watches.computeIfAbsent(
+                            table.getTableId(),
+                            _ -> execution.getWrites(table).getLocker().watchWrites()));
         }
+    }
+
+    /** Records that a scan has waited, in itself or in the rest of its join, and that a row was written behind it. */
+    void recordMissedWrite() {
+        hasMissedWrite = true;
     }
 
     /** Returns false for a statement that cannot restart, and so has to use its cached reads. */
     boolean hasOutdatedCache(Execution execution) {
-        return !execution.effects.isIrreversible() && watches.stream().anyMatch(WriteWatch::hasWrites);
+        return !execution.effects.isIrreversible()
+                && watchesByTableId != null
+                && watchesByTableId.values().stream().anyMatch(WriteWatch::hasWrites);
     }
 
     private void recordRead() {
@@ -136,9 +150,10 @@ final class ReadValidator {
 
     /** Follows the selection of the statement's rows, and restarts it if it has waited for a lock since its first kept read. */
     void validateReads(Execution execution) {
-        if (firstReadConflictCount != NO_READ
-                && transaction != null
-                && transaction.getLocks().getConflictCount() != firstReadConflictCount) {
+        if (transaction != null
+                && (hasMissedWrite
+                        || (firstReadConflictCount != NO_READ
+                                && transaction.getLocks().getConflictCount() != firstReadConflictCount))) {
             restartForNewReads(execution);
         }
     }
