@@ -198,3 +198,11 @@ WITH old AS (SELECT * FROM steps) UPDATE steps SET position = 7 * id + (id * 7 -
 --> ok 3
 SELECT position FROM steps
 --> (7; 14; 21) [INT]
+SELECT 'A' UNION ALL SELECT 1 / 3
+--> (A; 0.33333) [TEXT]
+SELECT 'A' UNION ALL SELECT 200 / 3
+--> (A; 66.666666) [TEXT]
+SELECT 'long text' UNION ALL SELECT -2 / 3
+--> (long text; -0.666666) [TEXT]
+SELECT 'A' UNION ALL SELECT 2.5 / 7
+--> (A; 0.357142) [TEXT]

@@ -106,7 +106,10 @@ record DerivedColumn(int position, ResultColumn description, Coercibility coerci
                 && (sourceKind == TypeKind.DECIMAL
                         || (sourceKind.isFloatingPoint() && !(type.kind().isLargeObject() && source.origin() != null)));
         Expression converted = printsAllDigits
-                ? value.mapValue(type, (number, _) -> printNumber((Number) number))
+                ? value.mapValue(
+                        type,
+                        (number, _) ->
+                                printNumber((Number) number, source.type().scale()))
                 : Conversions.toOutput(Conversions.toCommonType(value, type));
         return type.kind() != TypeKind.BINARY
                 ? converted
@@ -114,11 +117,17 @@ record DerivedColumn(int position, ResultColumn description, Coercibility coerci
                         type, (string, _) -> new Binary(Arrays.copyOf(Conversions.getBytes(string), type.length())));
     }
 
-    /** A FLOAT gets as many digits of a DOUBLE as fit. */
-    private Object printNumber(Number number) {
+    /** A FLOAT gets as many digits of a DOUBLE as fit, and so does a decimal beyond its declared {@code scale}. */
+    private Object printNumber(Number number, int scale) {
         String text = number instanceof BigDecimal decimal
-                ? decimal.toPlainString()
+                ? printDecimal(decimal, scale)
                 : ValueFormat.formatToFit(number.doubleValue(), (int) Math.min(storedLength, Integer.MAX_VALUE));
         return Conversions.createString(text.getBytes(UTF_8), description.type().collation());
+    }
+
+    private String printDecimal(BigDecimal decimal, int scale) {
+        String text = decimal.toPlainString();
+        int minLength = text.length() - Math.max(decimal.scale() - scale, 0);
+        return text.substring(0, Math.clamp(storedLength, minLength, text.length()));
     }
 }
