@@ -16,3 +16,13 @@ One node writes most bases, so this can refuse the whole retention; `--allow-unc
 **Tests.** `DamagedBaseIT` failed without the fix. `RestorePlannerTest` and `ArchiveTest` cover the choice and the pruning.
 
 **Limit.** Between the finding and the marker, about 4 s while the archive is reachable, a restore still uses the base.
+
+A model that tested this fix found three faults in it:
+
+| Script | Fault | Fix and test |
+|---|---|---|
+| `extra-rows-discards-right-base` | A regression: the one intact node's bases were marked while its `extra_rows` awaited the operator, and the damaged majority wrote the next. | `Divergences` omits such a node, and one that an operator has chosen, which now records an event. `DivergencesTest` |
+| `base-in-flight-escapes-marker` | A base that was uploading during the repair stayed unmarked. | The writer checks the findings before its manifest, and the primary marks again before each listing. Only the script shows it. |
+| `s3-read-error-marks-intact-base` | A transient read error marked an intact base. | The round fails and is repeated. `ArchiveTest.tellsADamagedManifestFromAnUnreachableOne` |
+
+Nothing is marked for `no_majority` before a repair, or for a node that is erased before its event is replicated.

@@ -11,3 +11,9 @@ among several, and so does a point that only a timeline has which began while an
 a rehearsal during production's outage looks the same.
 
 **Tests.** Two new cases of `RestorePlannerTest`. Its `needsAChoiceBetweenGenerationsThatBothHaveThePoint` asserted the wrong choice for `latest`, and now expects the refusal.
+
+A model that tested this fix found a regression, `second-restore-at-standby-uses-test-copy`: a test had written its own `generation` into the standby's file, so the real restore took the
+test's data. The file now counts only if the archive does not dispute it. `time-restore-uses-older-test-copy` showed that a copy can also be older than the current generation; any time
+from the start of the later of two overlapping timelines now needs a choice. Each has a case in `RestorePlannerTest`.
+
+`latest-restores-test-copy` exits with 2, because it treats the refusal that its report allows as a harness error. That tester confirmed the refusal, and that `--group-id` restores every row.

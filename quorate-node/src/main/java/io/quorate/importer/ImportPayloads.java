@@ -24,7 +24,7 @@ public final class ImportPayloads {
                     && !stored.isFinished()
                     && (!progress.checksChanges() || progress.hasPartialTransaction())) {
                 throw OperationException.ofRefusal(
-                        "database %s was incomplete at index=%d: import %s %s; choose a later point"
+                        "database %s was incomplete at index=%d: import %s %s; choose a later point, or restore the whole group with --allow-unconfirmed"
                                 .formatted(
                                         database,
                                         store.getAppliedIndex(),

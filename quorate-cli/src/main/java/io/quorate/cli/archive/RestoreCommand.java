@@ -210,7 +210,7 @@ final class RestoreCommand extends ReadingCommand {
             Archive archive, GroupConfig group, RestorePoint point, Optional<ArchiveApi.Status> status) {
         List<Timeline> timelines = selectTimelines(archive);
         Long currentGroupId = Optional.ofNullable(groupId)
-                .or(() -> findOwnGroupId(group, status).filter(id -> isOwnArchive(archive, timelines, id)))
+                .or(() -> findOwnGroupId(group, status, timelines).filter(id -> isOwnArchive(archive, timelines, id)))
                 .map(HexFormat::fromHexDigitsToLong)
                 .orElse(null);
         try {
@@ -219,17 +219,21 @@ final class RestoreCommand extends ReadingCommand {
             if (!allowUnconfirmed) {
                 throw e;
             }
-            return RestorePlanner.planRestore(
+            List<Timeline.Window> windows = RestorePlanner.planRestore(
                     timelines.stream().map(Timeline::ignoreDamage).toList(), point, currentGroupId);
+            printDiagnostic("warning: the base backup is from a node that was later found to differ");
+            return windows;
         }
     }
 
     /** With {@code --allow-other-group}, the cluster file may name the result of an earlier test of this restore. */
-    private Optional<String> findOwnGroupId(GroupConfig group, Optional<ArchiveApi.Status> status) {
+    private Optional<String> findOwnGroupId(
+            GroupConfig group, Optional<ArchiveApi.Status> status, List<Timeline> timelines) {
         return status.map(ArchiveApi.Status::groupId)
                 .or(() -> Optional.ofNullable(group.generation())
                         .filter(_ -> !allowOtherGroup)
-                        .map(GenerationId::groupId));
+                        .map(GenerationId::groupId)
+                        .filter(id -> !RestorePlanner.isDisputed(timelines, HexFormat.fromHexDigitsToLong(id))));
     }
 
     /** The group's own id says nothing about an archive that only other clusters have written. */

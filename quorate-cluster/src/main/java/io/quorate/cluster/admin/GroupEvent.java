@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * An entry of a group's history. Its texts are truncated, so that its size is bounded.
  *
  * @param subject the node, the migration id or the table
- * @param cause a text for operators; only {@link #isDivergence} depends on it
+ * @param cause a text for operators; only the constants of this class have a meaning for programs
  * @param durationMillis the duration of the promotion or migration, if known
  * @param epoch the epoch that a promotion started; null for other events
  * @param observations what each node measured just before a promotion
@@ -29,6 +29,9 @@ public record GroupEvent(
         List<String> observations) {
     /** The cause of a quarantine that checksums have led to. */
     public static final String CORRUPT_FILE_CAUSE = "a table file is corrupt";
+
+    /** The cause of a {@link Type#REPAIR} event whose node has kept its tables. */
+    public static final String CHOSEN_COPY_CAUSE = "an operator chose its tables as the right copy";
 
     private static final int MAX_CAUSE_LENGTH = 2_000;
     private static final int MAX_TEXT_LENGTH = 400;
@@ -73,11 +76,6 @@ public record GroupEvent(
         return text.codePointCount(0, text.length()) <= maxLength
                 ? text
                 : text.substring(0, text.offsetByCodePoints(0, maxLength));
-    }
-
-    /** Returns whether the node {@code subject} had other data than its peers, in files with valid checksums. */
-    public boolean isDivergence() {
-        return type == Type.QUARANTINE && !cause.equals(CORRUPT_FILE_CAUSE);
     }
 
     public GroupEvent addObservations(List<String> added) {

@@ -9,6 +9,7 @@ import io.quorate.node.archive.format.BaseManifest;
 import io.quorate.node.archive.format.CommitTimes;
 import io.quorate.node.archive.format.ObjectName;
 import io.quorate.node.archive.format.Pruner;
+import io.quorate.node.archive.format.RetentionClock;
 import io.quorate.node.archive.format.Timeline;
 import io.quorate.node.peer.RequestChannel;
 import io.quorate.platform.Threads;
@@ -101,8 +102,9 @@ final class BackupScheduler {
         // These are read before the listing, which need not show the objects that are written meanwhile.
         long runStartIndex = log.getRunStartIndex();
         long archivedIndex = log.getArchivedIndex();
-        List<GroupEvent> divergences = context.markers().listMarkedDivergences();
         context.archive().checkDescriptor();
+        context.markers().markDamagedBases();
+        List<GroupEvent> divergences = context.markers().listMarkedDivergences();
         List<Timeline> timelines = context.archive().listTimelines();
         Optional<Timeline> current = timelines.stream()
                 .filter(timeline -> timeline.getGroupId() == context.groupId())
@@ -143,15 +145,16 @@ final class BackupScheduler {
 
     /** A timeline outside the lineage may be the only copy of a lost cluster, or belong to another one. */
     private void pruneArchive(List<Timeline> timelines, Timeline current) {
-        Instant now = Instant.now();
+        RetentionClock clock =
+                new RetentionClock(timelines, Instant.now(), context.settings().backupInterval());
         if (context.isActive().getAsBoolean()) {
             Pruner.pruneTimeline(
                     context.archive(),
                     current,
-                    CommitTimes.toMicros(now.minus(context.settings().retention())));
+                    clock.computeCutoffMicros(context.settings().retention()));
         }
         if (context.isActive().getAsBoolean() && isRestorable()) {
-            Pruner.pruneAncestors(context.archive(), timelines, current, listAncestorIds(), now);
+            Pruner.pruneAncestors(context.archive(), timelines, current, listAncestorIds(), clock);
         }
     }
 

@@ -7,6 +7,7 @@ import io.quorate.node.archive.format.Archive;
 import io.quorate.node.archive.format.BaseManifest;
 import io.quorate.node.archive.format.CommitTimes;
 import io.quorate.node.archive.format.ObjectName;
+import io.quorate.node.check.Divergences;
 import io.quorate.node.eligibility.NodeEligibility;
 import io.quorate.node.storage.DataDirectory;
 import io.quorate.platform.Directories;
@@ -165,6 +166,10 @@ final class BaseBackupWriter {
             throw OperationException.ofFailure("a file was deleted from the archive during the backup");
         }
         checkEligible(groupId);
+        if (Divergences.readDivergences(host.store(), host.config().group()).stream()
+                .anyMatch(event -> event.subject().equals(manifest.node()) && event.logIndex() >= name.index())) {
+            throw OperationException.ofFailure("it was found to differ from its peers during the backup");
+        }
         archive.writeJson(name, manifest);
         uploadedFiles.clear();
         LOG.info(

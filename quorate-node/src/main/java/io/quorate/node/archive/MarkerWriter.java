@@ -5,7 +5,7 @@ import io.quorate.node.archive.format.Archive;
 import io.quorate.node.archive.format.BaseManifest;
 import io.quorate.node.archive.format.CommitTimes;
 import io.quorate.node.archive.format.ObjectName;
-import io.quorate.node.event.EventReplicator;
+import io.quorate.node.check.Divergences;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -57,7 +57,9 @@ final class MarkerWriter {
             archive.writeRetention(groupId, settings.retention().plus(settings.backupInterval()));
             isRetentionWritten = true;
         }
-        markDamagedBases();
+        if (!markedDivergences.containsAll(readDivergences())) {
+            markDamagedBases();
+        }
     }
 
     /** The conflict is remembered through an outage of the archive, during which the clock can reach the commit time. */
@@ -79,25 +81,25 @@ final class MarkerWriter {
         return conflict == null ? Long.MAX_VALUE : conflict.firstMicros();
     }
 
-    /** Nothing shows when the difference arose, so each earlier base backup of the node may have it. */
-    private void markDamagedBases() {
-        List<GroupEvent> divergences =
-                EventReplicator.readEvents(host.store(), host.config().group(), GroupEvent.Type.QUARANTINE).stream()
-                        .filter(GroupEvent::isDivergence)
-                        .toList();
-        if (markedDivergences.containsAll(divergences)) {
-            return;
-        }
-        for (ObjectName.Base base : archive.listBases(groupId)) {
+    private List<GroupEvent> readDivergences() {
+        return Divergences.readDivergences(host.store(), host.config().group());
+    }
+
+    /**
+     * Nothing shows when a difference arose, so each earlier base backup of the node may have it. Call it also after each
+     * backup, which can have begun before the finding. Thread-safe.
+     */
+    synchronized void markDamagedBases() {
+        List<GroupEvent> divergences = readDivergences();
+        for (ObjectName.Base base : divergences.isEmpty() ? List.<ObjectName.Base>of() : archive.listBases(groupId)) {
             List<String> nodes = divergences.stream()
                     .filter(event -> event.logIndex() >= base.index())
                     .map(GroupEvent::subject)
                     .toList();
-            // A manifest that cannot be read now may be readable at a restore.
             if (!nodes.isEmpty()
-                    && BaseManifest.findManifest(archive, base)
-                            .map(manifest -> nodes.contains(manifest.node()))
-                            .orElse(true)) {
+                    && archive.findIntactJson(base, BaseManifest.class)
+                            .filter(manifest -> nodes.contains(manifest.node()))
+                            .isPresent()) {
                 archive.writeMarker(new ObjectName.DamagedBase(groupId, base.index()));
             }
         }

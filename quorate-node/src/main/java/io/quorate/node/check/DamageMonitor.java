@@ -317,6 +317,11 @@ final class DamageMonitor {
                 && reference.node().equals(context.getNodeName())
                 && reference.logIndex() >= current.differenceIndex()) {
             context.store().setDamaged(false);
+            context.recordEvent(
+                    GroupEvent.Type.REPAIR,
+                    context.store().getAppliedIndex(),
+                    context.getNodeName(),
+                    GroupEvent.CHOSEN_COPY_CAUSE);
             endQuarantine();
         }
     }

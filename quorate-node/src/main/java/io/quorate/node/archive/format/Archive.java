@@ -129,6 +129,13 @@ public final class Archive implements AutoCloseable {
         return Json.MAPPER.readValue(readObject(name), type);
     }
 
+    /** Returns nothing for a missing or damaged object, and throws only if the archive is unreachable. */
+    public <T> Optional<T> findIntactJson(ObjectName name, Class<T> type) {
+        return Optional.ofNullable(objects.findObject(name.formatName()))
+                .flatMap(stored -> decrypt(name.formatName(), stored))
+                .map(content -> Json.MAPPER.readValue(content, type));
+    }
+
     private Optional<byte[]> decrypt(String name, byte[] stored) {
         return createAead(name, Arrays.copyOf(stored, HEADER_BYTES)).decrypt(stored, HEADER_BYTES);
     }

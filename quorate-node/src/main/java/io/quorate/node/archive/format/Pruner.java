@@ -1,7 +1,6 @@
 package io.quorate.node.archive.format;
 
 import java.time.Duration;
-import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -18,7 +17,7 @@ public final class Pruner {
      * one in the archive applies, and an ancestor that has recorded none is kept.
      */
     public static void pruneAncestors(
-            Archive archive, List<Timeline> timelines, Timeline current, Set<Long> ancestorIds, Instant now) {
+            Archive archive, List<Timeline> timelines, Timeline current, Set<Long> ancestorIds, RetentionClock clock) {
         Duration retention = timelines.stream()
                 .flatMap(timeline -> timeline.findRetention().stream())
                 .max(Comparator.naturalOrder())
@@ -28,7 +27,7 @@ public final class Pruner {
                     && current.findRetention().isPresent()
                     && timeline.findRetention().isPresent()
                     && timeline.endsBefore(current)) {
-                pruneAncestor(archive, timeline, CommitTimes.toMicros(now.minus(retention)));
+                pruneAncestor(archive, timeline, clock.computeCutoffMicros(retention));
             }
         }
     }

@@ -100,7 +100,7 @@ public final class Timeline {
     }
 
     /** Returns the earliest time at which the group is known to have archived. */
-    OptionalLong findStartMicros() {
+    public OptionalLong findStartMicros() {
         return LongStream.concat(
                         selectNames(ObjectName.Retention.class).mapToLong(ObjectName.Retention::startMicros),
                         bases.stream().mapToLong(ObjectName.Base::timeMicros))
@@ -115,6 +115,14 @@ public final class Timeline {
     /** Returns whether this timeline has no entry from after the start of {@code other}, which is so if that has replaced it. */
     public boolean endsBefore(Timeline other) {
         return getLastTimeMicros() < other.findStartMicros().orElse(Long.MAX_VALUE);
+    }
+
+    /** Returns the times of the base backups and of the segments' last entries. */
+    public Stream<Long> streamTimes() {
+        return Stream.concat(
+                        bases.stream().map(ObjectName.Base::timeMicros),
+                        segments.stream().map(ObjectName.Segment::lastTimeMicros))
+                .filter(micros -> micros > 0);
     }
 
     /** Returns the segments by their first index. */

@@ -63,7 +63,7 @@ public final class RestorePlanner {
                                 .formatted(
                                         NodeStatus.formatGroupId(currentGroupId), point, describeWindows(timelines)));
             }
-            if (candidates.size() > 1 || timelines.stream().anyMatch(other -> isRival(other, candidate, isLatest))) {
+            if (candidates.size() > 1 || timelines.stream().anyMatch(other -> isRival(other, candidate, point))) {
                 throw OperationException.ofRefusal(
                         "several generations of the group may have %s; choose one with --group-id: %s"
                                 .formatted(point, describeWindows(timelines)));
@@ -81,10 +81,31 @@ public final class RestorePlanner {
         return timeline.listWindows().stream().anyMatch(window -> point.isWithin(timeline, window));
     }
 
-    /** A generation that began while an earlier one continued can be the copy of a restore test. */
-    private static boolean isRival(Timeline other, Timeline candidate, boolean isLatest) {
-        return !other.equals(candidate)
-                && (isLatest || (other.startsBefore(candidate) && !other.endsBefore(candidate)));
+    /** Of two generations that ran side by side, either can be the copy of a restore test. */
+    private static boolean isRival(Timeline other, Timeline candidate, RestorePoint point) {
+        if (other.equals(candidate)) {
+            return false;
+        }
+        if (point.equals(RestorePoint.LATEST)) {
+            return true;
+        }
+        return other.startsBefore(candidate)
+                ? !other.endsBefore(candidate)
+                : !candidate.endsBefore(other)
+                        && point.lastTimeMicros() >= other.findStartMicros().orElse(Long.MAX_VALUE);
+    }
+
+    /**
+     * Returns whether the archive suggests that a cluster file which names {@code groupId} is from a restore test, because
+     * an earlier generation continued beside it, or is outdated, because a later one began after its end.
+     */
+    public static boolean isDisputed(List<Timeline> timelines, long groupId) {
+        return timelines.stream()
+                .filter(named -> named.getGroupId() == groupId)
+                .anyMatch(named -> timelines.stream()
+                        .filter(other -> !other.equals(named))
+                        .anyMatch(other ->
+                                other.startsBefore(named) ? !other.endsBefore(named) : named.endsBefore(other)));
     }
 
     /** Refuses a time if the entries on either side of it may have been given the time of a wrong clock. */
@@ -92,10 +113,7 @@ public final class RestorePlanner {
         if (point.lastTimeMicros() == Long.MAX_VALUE) {
             return;
         }
-        NavigableSet<Long> times = Stream.concat(
-                        timeline.listBases().stream().map(ObjectName.Base::timeMicros),
-                        timeline.listSegments().stream().map(ObjectName.Segment::lastTimeMicros))
-                .collect(Collectors.toCollection(TreeSet::new));
+        NavigableSet<Long> times = timeline.streamTimes().collect(Collectors.toCollection(TreeSet::new));
         long previousMicros = Objects.requireNonNullElse(times.floor(point.lastTimeMicros()), point.lastTimeMicros());
         long nextMicros = Objects.requireNonNullElse(times.higher(point.lastTimeMicros()), point.lastTimeMicros());
         for (ObjectName.ClockConflict conflict : timeline.listClockConflicts()) {

@@ -22,6 +22,8 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Function;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -157,10 +159,46 @@ class ArchiveTest {
         archive.writeMarker(new ObjectName.Retention(2, successorStartMicros, 1));
         List<Timeline> timelines = archive.listTimelines();
 
-        Pruner.pruneAncestors(archive, timelines, timelines.getFirst(), Set.of(GROUP_ID), Instant.ofEpochSecond(60));
+        Pruner.pruneAncestors(
+                archive,
+                timelines,
+                timelines.getFirst(),
+                Set.of(GROUP_ID),
+                new RetentionClock(timelines, Instant.ofEpochSecond(60), Duration.ofHours(1)));
 
         assertThat(archive.listTimelines()).hasSize(isDeleted ? 1 : 2);
         assertThat(archive.listBases(GROUP_ID)).hasSize(isDeleted ? 0 : 1);
+    }
+
+    @Test
+    void countsAJumpOfTheClockAsOneBackupInterval() {
+        Duration interval = Duration.ofHours(6);
+        List<ObjectName> bases = LongStream.rangeClosed(1, 40)
+                .<ObjectName>mapToObj(number -> new ObjectName.Base(1, number, number * interval.toNanos() / 1000))
+                .toList();
+        Instant lastTime = Instant.EPOCH.plus(interval.multipliedBy(40));
+        Function<Instant, Instant> computeCutoff =
+                now -> CommitTimes.toInstant(new RetentionClock(List.of(new Timeline(1, bases)), now, interval)
+                        .computeCutoffMicros(Duration.ofDays(7)));
+
+        assertThat(computeCutoff.apply(lastTime.plusSeconds(5)))
+                .isEqualTo(lastTime.plusSeconds(5).minus(Duration.ofDays(7)));
+        assertThat(computeCutoff.apply(lastTime.plus(Duration.ofDays(8))))
+                .isEqualTo(lastTime.plus(interval).plusSeconds(60).minus(Duration.ofDays(7)));
+    }
+
+    @Test
+    void tellsADamagedManifestFromAnUnreachableOne() throws IOException {
+        ObjectName.Base base = writeBase(1);
+        assertThat(archive.findIntactJson(base, BaseManifest.class)).isPresent();
+        Files.writeString(resolveObject(base), "damaged");
+        assertThat(archive.findIntactJson(base, BaseManifest.class)).isEmpty();
+
+        Files.delete(resolveObject(base));
+        Files.createDirectory(resolveObject(base));
+
+        assertThatThrownBy(() -> archive.findIntactJson(base, BaseManifest.class))
+                .hasMessageContaining("cannot read");
     }
 
     @Test

@@ -142,6 +142,30 @@ class RestorePlannerTest {
     }
 
     @Test
+    void takesNoTimeFromACopyThatIsOlderThanTheCurrentGeneration() {
+        Timeline copy = new Timeline(1, List.of(createBase(2), createSegment(3, 9)));
+        Timeline current = new Timeline(2, List.of(new ObjectName.Base(2, 5, 60)));
+
+        for (Long currentGroupId : new Long[] {null, 2L}) {
+            assertThatThrownBy(() ->
+                            RestorePlanner.planRestore(List.of(current, copy), createTimePoint(80), currentGroupId))
+                    .hasMessageContaining("--group-id");
+        }
+    }
+
+    @Test
+    void disputesAClusterFileThatNamesACopyOrAReplacedGeneration() {
+        Timeline original = new Timeline(1, List.of(createBase(2), createSegment(3, 9)));
+        List<Timeline> withCopy = List.of(original, new Timeline(2, List.of(new ObjectName.Base(2, 5, 60))));
+        List<Timeline> withSuccessor = List.of(original, new Timeline(2, List.of(new ObjectName.Base(2, 5, 91))));
+
+        assertThat(RestorePlanner.isDisputed(withCopy, 1)).isFalse();
+        assertThat(RestorePlanner.isDisputed(withCopy, 2)).isTrue();
+        assertThat(RestorePlanner.isDisputed(withSuccessor, 1)).isTrue();
+        assertThat(RestorePlanner.isDisputed(withSuccessor, 2)).isFalse();
+    }
+
+    @Test
     void usesNoBaseOfADamagedNode() {
         ObjectName[] names = {
             createBase(2),
