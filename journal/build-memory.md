@@ -45,4 +45,5 @@ without progress was rejected, because a paused or rate-limited build under repe
 a file through `-XX:OnOutOfMemoryError`. The kernel's out-of-memory killer leaves no such record, and counts as an ordinary kill.
 
 A delay is not enough, because apply converts rows for a build while it replays the log. Failing at the first crash is too much,
-because a query can be its cause, and a build can hold 20 hours of work.
+because a query can be its cause, and a build can hold 20 hours of work. With a heap of 90 MiB, the check of a row that did not
+fit ended three nodes three times each, also during the delay. They then served, and the migration had rolled back after 34 s.

@@ -8,4 +8,6 @@ Each build had eight tasks, and sort and merge buffers of up to a sixth of the h
 The tasks of all builds now share the node's slots, and `IdleBuffers` keeps no more buffers than the slots can use
 ([design](../build-memory.md)).
 
-`MigrationMemoryIT.runsTheMostUnfinishedMigrationsAtOnce` shows it with 64 builds.
+`BuildMemoryTest.buildsTakeTurnsForTheSlotsOfTheirNode` fails if the slots are not shared.
+`MigrationMemoryIT.runsTheMostUnfinishedMigrationsAtOnce` runs 64 builds, but its tables are so small that 0.3.0 passes too. An
+attempt to stop each build in its scan, with full buffers, did not make 0.3.0 fail either.
