@@ -23,7 +23,7 @@ Models that tested the connectors and read earlier reports found these. Each fix
 | MySQL copies a table for a `CHANGE COLUMN` with an expression default, and then refuses to rename a foreign key's column. | `RENAME COLUMN` |
 | A new `CHECK` or foreign key did not count as another change beside such a rename. | It does. |
 | MySQL copies a table at every change while an enforced `CHECK` reads a temporal, `ENUM` or `SET` column, so it cannot rename a key's column at all. | The renaming statement drops the constraint, and the last one adds it. |
-
-**Limit.** A column is not renamed first while a generated column reads it, which the same statement must then drop or change.
+| In place, a new self-reference does not find a new unique index. | `ALGORITHM=COPY` |
+| MySQL does not rename the operand of a generated column, so the earlier statement could not. | A dropped generated column goes first. |
 
 **Tests.** `DerivedStatementIT`, `AlterQueryTest`, `GeneratedSchemaChangeIT` and `GeneratedWayBackIT`. The two Debezium scripts use a model of its parser.

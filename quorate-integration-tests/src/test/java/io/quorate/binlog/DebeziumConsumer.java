@@ -20,6 +20,7 @@ import java.util.Properties;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.connect.data.Field;
+import org.apache.kafka.connect.data.Schema;
 import org.apache.kafka.connect.data.Struct;
 import org.apache.kafka.connect.source.SourceRecord;
 
@@ -28,7 +29,7 @@ final class DebeziumConsumer implements AutoCloseable {
     /** The values of the columns by name, by the key of their row, by table. */
     private final Map<String, Map<String, Map<String, String>>> tables = new TreeMap<>();
 
-    private final Map<String, List<String>> lastColumnNames = new TreeMap<>();
+    private final Map<String, SourceRecord> lastWrites = new TreeMap<>();
     private final List<String> statements = new ArrayList<>();
     private final Properties properties = new Properties();
     private CompletableFuture<String> completion;
@@ -86,9 +87,7 @@ final class DebeziumConsumer implements AutoCloseable {
                     tables.computeIfAbsent(value.getStruct("source").getString("table"), _ -> new TreeMap<>());
             Struct after = value.getStruct("after");
             if (after != null) {
-                lastColumnNames.put(
-                        value.getStruct("source").getString("table"),
-                        after.schema().fields().stream().map(Field::name).toList());
+                lastWrites.put(value.getStruct("source").getString("table"), record);
             }
             if (record.key() == null) {
                 rows.clear();
@@ -127,7 +126,18 @@ final class DebeziumConsumer implements AutoCloseable {
 
     /** Returns the columns of the last row that was written to {@code table}, in their order. */
     synchronized List<String> listLastColumnNames(String table) {
-        return lastColumnNames.getOrDefault(table, List.of());
+        return listFieldNames(lastWrites.get(table).valueSchema().field("after").schema());
+    }
+
+    /** Like {@link #listLastColumnNames}, for the key. */
+    synchronized List<String> listLastKeyNames(String table) {
+        return listFieldNames(lastWrites.get(table).keySchema());
+    }
+
+    private static List<String> listFieldNames(Schema schema) {
+        return schema == null
+                ? List.of()
+                : schema.fields().stream().map(Field::name).toList();
     }
 
     synchronized List<String> listStatements() {

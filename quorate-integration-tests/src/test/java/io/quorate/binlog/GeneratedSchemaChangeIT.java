@@ -86,6 +86,13 @@ class GeneratedSchemaChangeIT {
                     .as("Debezium's columns of " + table.name())
                     .isEqualTo(
                             table.declaredColumns().stream().map(Column::name).toList());
+            if (table.primaryKey().isDeclaredPrimary()) {
+                assertThat(debezium.listLastKeyNames(table.name()))
+                        .as("Debezium's key of " + table.name())
+                        .isEqualTo(table.getIndexColumns(table.primaryKey()).stream()
+                                .map(Column::name)
+                                .toList());
+            }
         }
     }
 }

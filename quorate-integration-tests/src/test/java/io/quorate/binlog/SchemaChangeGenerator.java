@@ -105,7 +105,7 @@ final class SchemaChangeGenerator {
                 table.declaredIndexes().stream().map(IndexDefinition::name).toList();
         String index = "`" + chooseExistingName(indexes) + "`";
         String newIndex = chooseUnusedName(INDEX_NAMES, indexes);
-        return switch (random.nextInt(27)) {
+        return switch (random.nextInt(29)) {
             case 0, 1 ->
                 "ADD " + newName + " " + generateDefinition(chooseElement(chooseElement(SIMILAR_TYPES)))
                         + generatePosition(table);
@@ -155,6 +155,7 @@ final class SchemaChangeGenerator {
                 table.primaryKey().isDeclaredPrimary()
                         ? "DROP PRIMARY KEY"
                         : "ADD PRIMARY KEY " + generateKeyParts(table);
+            case 26, 27 -> generateOperandRename(table, newName);
             case 25 ->
                 "RENAME TO "
                         + chooseUnusedName(
@@ -162,6 +163,28 @@ final class SchemaChangeGenerator {
                                 tables.stream().map(TableDefinition::name).toList());
             default -> chooseElement(List.of("FORCE", "ALTER INDEX " + index + " INVISIBLE", "COMMENT 'it''s'"));
         };
+    }
+
+    /** A column that a generated one reads can be renamed only if that is dropped or restated. */
+    private String generateOperandRename(TableDefinition table, String newName) {
+        List<Column> generatedColumns =
+                table.columns().stream().filter(Column::isGenerated).toList();
+        if (generatedColumns.isEmpty()) {
+            return "ADD " + newName + " " + generateGeneratedColumn(table);
+        }
+        Column generated = chooseElement(generatedColumns);
+        int operandId = generated.findExpression().orElseThrow().columnIds().getFirst();
+        Column operand = table.findColumnById(operandId).orElseThrow();
+        return "CHANGE %s %s %s%s, %s"
+                .formatted(
+                        operand.name(),
+                        newName,
+                        formatDefinition(operand),
+                        generatePosition(table),
+                        random.nextBoolean()
+                                ? "DROP COLUMN " + generated.name()
+                                : "MODIFY %s INT AS (%s IS NULL)%s"
+                                        .formatted(generated.name(), newName, generated.isVirtual() ? "" : " STORED"));
     }
 
     private String formatForeignKey(String column, String parent, String referenced) {

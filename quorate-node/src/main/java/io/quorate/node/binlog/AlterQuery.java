@@ -75,7 +75,7 @@ final class AlterQuery {
         if (!source.comment().equals(target.comment()) || (clauses.isEmpty() && !isRenamed)) {
             clauses.add("COMMENT=" + SqlQuoting.quoteString(target.comment()));
         }
-        if (recomputesGeneratedColumn() || convertsCharToBinary()) {
+        if (recomputesGeneratedColumn() || convertsCharToBinary() || (isVersion5 && referencesNewIndex())) {
             // MySQL can change a collation in place, and then keeps outdated generated values and the padding of CHAR.
             clauses.add("ALGORITHM=COPY");
         }
@@ -109,6 +109,13 @@ final class AlterQuery {
         return new TableChange(source, target)
                 .findChangedExpressions().generatedColumns().stream()
                         .anyMatch(column -> findDeclaredPosition(source, column.id()) >= 0);
+    }
+
+    /** In place, MySQL looks for the parent index of a new self-reference only among the earlier indexes. */
+    private boolean referencesNewIndex() {
+        return listReplacedIndexes(target).stream().anyMatch(IndexDefinition::unique)
+                && new TableChange(source, target)
+                        .listAddedForeignKeys().stream().anyMatch(key -> key.referencesTable(target));
     }
 
     private boolean convertsCharToBinary() {

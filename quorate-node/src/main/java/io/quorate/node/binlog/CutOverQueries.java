@@ -31,15 +31,9 @@ final class CutOverQueries {
         }
         CatalogTransition.CutOver cutOver = requireNonNull(change.transition().cutOver());
         List<Query> queries = new ArrayList<>();
-        if (cutOver.split().releasesNames()) {
-            TableDefinition released = CutOverSplit.applyTemporaryNames(new TableChange(source, target));
-            queries.add(createAdditionalQuery(source, released));
-            source = released;
-        }
-        if (cutOver.split().renamesFirst()) {
-            TableDefinition renamed = CutOverSplit.applyRenames(new TableChange(source, target));
-            queries.add(createAdditionalQuery(source, renamed));
-            source = renamed;
+        for (TableDefinition step : cutOver.split().listRenamingSteps(new TableChange(source, target))) {
+            queries.add(createAdditionalQuery(source, step));
+            source = step;
         }
         if (!cutOver.split().shieldsTimestamps()) {
             queries.add(
