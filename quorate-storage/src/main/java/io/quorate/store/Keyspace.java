@@ -5,6 +5,8 @@ import static org.rocksdb.SizeApproximationFlag.INCLUDE_FILES;
 import static org.rocksdb.SizeApproximationFlag.INCLUDE_MEMTABLES;
 
 import io.quorate.store.payload.StoreException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -166,6 +168,13 @@ public final class Keyspace extends ReferenceCounted {
     /** Returns the exception for a failed read, and marks the store as damaged if its files are the cause. */
     public StoreException recordReadFailure(RocksDBException cause) {
         return database.recordFailure(new StoreException("cannot read from " + this, cause));
+    }
+
+    /** Like {@link #recordReadFailure}, for the failure of a cursor, which need not be RocksDB's. */
+    public RuntimeException recordCursorFailure(IOException failure) {
+        return failure.getCause() instanceof RocksDBException cause
+                ? recordReadFailure(cause)
+                : new UncheckedIOException(failure);
     }
 
     /** Marks the store as damaged and throws, if RocksDB cannot read all of the table file {@code path}. Blocks. */

@@ -14,13 +14,11 @@ import io.quorate.store.ReadView;
 import io.quorate.store.entry.EntryCursor;
 import io.quorate.store.entry.KeyRange;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.RocksDBException;
 
 /** Decides whether a {@link Suspect} is a conflict in a read view. Not thread-safe. */
 final class SuspectChecker {
@@ -86,9 +84,7 @@ final class SuspectChecker {
                 .openCursor(new KeyRange(sourceKey, KeyRange.getSuccessor(sourceKey)))) {
             return cursor.advance() ? cursor.copyValue() : null;
         } catch (IOException e) {
-            throw e.getCause() instanceof RocksDBException cause
-                    ? keyspaces.source().recordReadFailure(cause)
-                    : new UncheckedIOException(e);
+            throw keyspaces.source().recordCursorFailure(e);
         }
     }
 
