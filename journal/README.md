@@ -27,6 +27,7 @@ time; the [manual](../README.md#documentation) describes the present. [bugs/](bu
 ## Storage and memory
 
 - [Apply and RocksDB](store.md)
+- [The memory of builds](build-memory.md)
 - [Row and key format](row-and-key-format.md)
 - [Flushes that claimed more than was on disk](flush-atomicity.md)
 - [Writing a backlog with several threads](parallel-apply.md)
@@ -95,6 +96,7 @@ time; the [manual](../README.md#documentation) describes the present. [bugs/](bu
 - [Parsing DDL](ddl-parser.md)
 - [SQL execution](sql-execution.md)
 - [One class admits a statement's tables](statement-admission.md)
+- [What a statement holds across a wait](statement-waits.md)
 - [The memory of statements](statement-memory.md)
 - [Joins and subqueries](joins.md)
 - [Writes of a join, WITH, windows and digests](sql-extensions.md)

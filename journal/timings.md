@@ -273,6 +273,23 @@ Probes of the [write tail](write-tail.md), unverified, as write p99 before → d
 
 The size of that loss is unknown. The seed decides where the hottest row comes in a transaction's lock order, and the series with a fixed seed had a noisy host.
 
+## The fixes after 0.3.0
+
+`bin/quorate bench main-job --rows 3000000 --t0 16s --cool-down 10s --no-control --format json`, alternately on 32 vCPUs (AMD EPYC). 359ce2fa has the fixes of waits, locks,
+build memory and recovery, but not their later corrections.
+
+| Commit | Rows/s | Write p99 ratio | Failover gap, ms | Other failed limits | CPU, s | Withheld, s |
+|---|---|---|---|---|---|---|
+| 822ea185 | 125,809 | 3.86 | 113 | Write window 36 ms; read window 88 ms | 1,966 | 115.4 |
+| 359ce2fa | 173,464 | 2.55 | 73 | None | 1,752 | 2.7 |
+| 822ea185 | 182,251 | 1.90 | 59 | None | 1,690 | 0.9 |
+| 359ce2fa | 180,223 | 1.86 | 71 | None | 1,703 | 0.8 |
+| 822ea185 | 180,368 | 2.20 | 67 | None | 1,686 | 1.9 |
+| 359ce2fa | 174,347 | 2.59 | 63 | None | 1,709 | 0.7 |
+
+Every run passed its correctness checks; none was void and none valid. Against the two quiet runs of 0.3.0, the fixes' median rate is about 4% lower and their processor time about 1% higher.
+Three runs do not establish that loss. Hot rows by a secondary unique key, which now take two locks, and transactions were not timed.
+
 ## What went wrong
 
 Omitting the warm-up run was meant to save time, since each run starts new processes. But the first run was the most disturbed one in
