@@ -148,8 +148,11 @@ public record Rollout(
 
     /** Returns the next revision, in which {@code control} is applied to the tasks of {@code selection}. */
     Rollout applyControl(MigrationApi.ControlRequest control, Predicate<GroupTask> selection, Instant now) {
+        boolean pausesRetries = control.action() == MigrationApi.Action.RETRY && isPausedInAllGroups();
+        MigrationApi.ControlRequest pause = new MigrationApi.ControlRequest(getId(), MigrationApi.Action.PAUSE, 0);
         Rollout next = withTasks(tasks.stream()
                 .map(task -> selection.test(task) ? task.applyControl(control, now) : task)
+                .map(task -> pausesRetries && task.isPending() ? task.applyControl(pause, now) : task)
                 .toList());
         if (control.action() != MigrationApi.Action.RETRY) {
             return next;
@@ -157,6 +160,15 @@ public record Rollout(
         List<String> retried = listGroups(task ->
                 retriedGroups.contains(task.group()) || (selection.test(task) && task.hasEnded(State.ROLLED_BACK)));
         return next.withSchedule(createdAt, unordered || isRetryNewSubmission(), retried);
+    }
+
+    /** Considers the tasks that have neither ended nor been cancelled, and returns false if there are none. */
+    private boolean isPausedInAllGroups() {
+        List<GroupTask> unfinished = tasks.stream()
+                .filter(task -> task.outcome() == null && !task.controls().cancelled())
+                .toList();
+        return !unfinished.isEmpty()
+                && unfinished.stream().allMatch(task -> task.controls().paused());
     }
 
     /** Returns whether a retry may follow the later rollouts of the table, because this one has changed no group. */

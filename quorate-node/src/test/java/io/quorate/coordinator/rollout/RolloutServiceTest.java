@@ -157,6 +157,22 @@ class RolloutServiceTest {
     }
 
     @Test
+    void retriesPausedRolloutOnlyAfterResume() {
+        startRollout(0, 2, false);
+        groups.finishBackfills("g1");
+        groups.failBackfills("g2");
+        assertState(State.ROLLED_BACK);
+        applyControl(Action.PAUSE);
+
+        applyControl(Action.RETRY);
+
+        assertRunningGroups();
+        assertThat(groups.listAttempts("g2")).containsExactly("m1#1");
+        applyControl(Action.RESUME);
+        assertRunningGroups("g2", "g3");
+    }
+
+    @Test
     void haltsAfterRefusedStartAndDoesNotRetryUnasked() {
         groups.refusingStarts.add("g1");
         assertThat(startRollout(1, 5, false).error()).contains("not enough disk space");
