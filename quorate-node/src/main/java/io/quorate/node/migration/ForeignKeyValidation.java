@@ -46,10 +46,20 @@ final class ForeignKeyValidation {
         /** The view lacks the target layout, because this node's build is not ready. */
         UNREADABLE,
         INCOMPLETE,
+        /** The scan is complete and this node's log is checked to its end, but the view shows later entries. */
+        AWAITING_LOG,
         /** The batch has found orphans, and the next one looks them up again. */
         BLOCKED,
         /** The keys hold at the index of the view. */
         VALID
+    }
+
+    /** How far a batch has checked the changes. */
+    private enum CheckExtent {
+        PARTIAL,
+        /** A primary applies the entries that a majority has, which its own disk may lack. */
+        END_OF_LOG,
+        END_OF_VIEW
     }
 
     private final MigrationSpec spec;
@@ -116,11 +126,17 @@ final class ForeignKeyValidation {
         }
         orphans.clear();
         resolveParents(view);
-        boolean isCurrent = checkChanges(view, deadline);
-        if (isCurrent && !isScanComplete()) {
+        CheckExtent extent = checkChanges(view, deadline);
+        if (extent != CheckExtent.PARTIAL && !isScanComplete()) {
             scanEntries(view, maxEntryCount, deadline);
         }
-        return !orphans.isEmpty() ? State.BLOCKED : isCurrent && isScanComplete() ? State.VALID : State.INCOMPLETE;
+        if (!orphans.isEmpty()) {
+            return State.BLOCKED;
+        }
+        if (extent == CheckExtent.PARTIAL || !isScanComplete()) {
+            return State.INCOMPLETE;
+        }
+        return extent == CheckExtent.END_OF_VIEW ? State.VALID : State.AWAITING_LOG;
     }
 
     private void resolveParents(ReadView view) {
@@ -156,35 +172,32 @@ final class ForeignKeyValidation {
         scannedEntryCount = 0;
     }
 
-    /** Returns whether every change that {@code view} shows is checked. */
-    private boolean checkChanges(ReadView view, Deadline deadline) {
+    private CheckExtent checkChanges(ReadView view, Deadline deadline) {
         do {
             while (!uncheckedChanges.isEmpty()) {
                 if (uncheckedChanges.getFirst().effect() instanceof RowChanges rows) {
                     rows.visitRows((row, _) -> checkRow(view, row));
                 }
                 if (!orphans.isEmpty()) {
-                    return false;
+                    return CheckExtent.PARTIAL;
                 }
                 uncheckedChanges.removeFirst();
             }
             if (requireNonNull(reader).getNextIndex() > view.getAppliedIndex()) {
-                return true;
+                return CheckExtent.END_OF_VIEW;
             }
-        } while (readChanges(view) && !deadline.isExpired());
-        return false;
-    }
-
-    /** Returns false if this node's disk lacks the next entry so far. */
-    private boolean readChanges(ReadView view) {
-        try {
-            return uncheckedChanges.addAll(
-                    requireNonNull(reader).readChanges(view, view.getAppliedIndex(), Integer.MAX_VALUE));
-        } catch (IOException e) {
-            LOG.info("migration {}: validating its foreign keys from the start: {}", spec.id(), e.getMessage());
-            restartScan(view);
-            return false;
-        }
+            try {
+                if (!uncheckedChanges.addAll(
+                        requireNonNull(reader).readChanges(view, view.getAppliedIndex(), Integer.MAX_VALUE))) {
+                    return CheckExtent.END_OF_LOG;
+                }
+            } catch (IOException e) {
+                LOG.info("migration {}: validating its foreign keys from the start: {}", spec.id(), e.getMessage());
+                restartScan(view);
+                return CheckExtent.PARTIAL;
+            }
+        } while (!deadline.isExpired());
+        return CheckExtent.PARTIAL;
     }
 
     private void checkRow(ReadView view, RowChanges.Row row) {

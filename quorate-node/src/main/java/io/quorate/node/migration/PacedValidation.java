@@ -154,7 +154,9 @@ final class PacedValidation {
         orphans = validation.listOrphans();
         scannedEntryCount = validation.getScannedEntryCount();
         isScanComplete = validation.isScanComplete();
-        hasCaughtUp = result == State.VALID || (hasCaughtUp && isScanComplete && result != State.BLOCKED);
+        hasCaughtUp = result == State.VALID
+                || result == State.AWAITING_LOG
+                || (hasCaughtUp && isScanComplete && result != State.BLOCKED);
         state = result;
     }
 
@@ -195,7 +197,7 @@ final class PacedValidation {
             return deadline.waitUntil(
                             () -> {
                                 recordState(validation.runBatch(view, 0, deadline));
-                                return state != State.INCOMPLETE || !isScanComplete;
+                                return (state != State.INCOMPLETE && state != State.AWAITING_LOG) || !isScanComplete;
                             },
                             Duration.ofMillis(1))
                     && state == State.VALID;
