@@ -128,7 +128,12 @@ public final class LockingCursor implements AutoCloseable {
                                 locker.control,
                                 this::addWrittenKey));
         view = locker.openLatestView();
-        storedEntries = view.openCursor(range.keyspaceId, remaining.start(), remaining.end(), remaining.descending());
+        storedEntries = view.openCursor(
+                range.keyspaceId,
+                remaining.start(),
+                remaining.end(),
+                remaining.descending(),
+                locker.control.findMoveToWorker());
         hasPassedStoredKey = true;
     }
 

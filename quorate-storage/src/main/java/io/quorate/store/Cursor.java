@@ -4,6 +4,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
 
 /** Iterates over a key range of a read view, and may outlive the view. One thread at a time may use it. */
 public final class Cursor implements AutoCloseable {
@@ -18,6 +19,7 @@ public final class Cursor implements AutoCloseable {
     private final Keyspace keyspace;
     private final boolean descending;
     private final KeyspaceIterator iterator;
+    private final @Nullable Runnable skipLimitAction;
     private State state;
 
     Cursor(
@@ -26,13 +28,18 @@ public final class Cursor implements AutoCloseable {
             byte @Nullable [] start,
             byte @Nullable [] end,
             boolean descending,
-            boolean fillsCache) {
+            boolean fillsCache,
+            @Nullable Runnable skipLimitAction) {
         version.retain();
         this.version = version;
         this.keyspace = keyspace;
         this.descending = descending;
-        iterator = new KeyspaceIterator(
-                keyspace, new ReadOptions().setSnapshot(version.snapshot).setFillCache(fillsCache), start, end);
+        this.skipLimitAction = skipLimitAction;
+        ReadOptions options = new ReadOptions().setSnapshot(version.snapshot).setFillCache(fillsCache);
+        if (skipLimitAction != null) {
+            options.setMaxSkippableInternalKeys(RangeSearch.MAX_SKIPPED_ENTRY_COUNT);
+        }
+        iterator = new KeyspaceIterator(keyspace, options, start, end);
         boolean emptyRange = start != null && end != null && Arrays.compareUnsigned(start, end) >= 0;
         state = emptyRange ? State.EXHAUSTED : State.BEFORE_FIRST;
     }
@@ -47,6 +54,11 @@ public final class Cursor implements AutoCloseable {
             state = iterator.hasEntry() ? State.POSITIONED : State.EXHAUSTED;
         } catch (RocksDBException e) {
             state = State.EXHAUSTED;
+            if (skipLimitAction != null
+                    && e.getStatus() != null
+                    && e.getStatus().getCode() == Status.Code.Incomplete) {
+                skipLimitAction.run();
+            }
             throw keyspace.recordReadFailure(e);
         }
         return state == State.POSITIONED;

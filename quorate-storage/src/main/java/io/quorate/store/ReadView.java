@@ -196,12 +196,28 @@ public final class ReadView implements AutoCloseable {
     public Cursor openCursor(Keyspace keyspace, byte @Nullable [] start, byte @Nullable [] end, boolean descending) {
         checkOpen();
         keyspace.recordScan();
-        return new Cursor(version, keyspace, start, end, descending, true);
+        return new Cursor(version, keyspace, start, end, descending, true, null);
+    }
+
+    /**
+     * Unless {@code skipLimitAction} is null, the cursor runs it instead of skipping a long run of deleted entries. The
+     * action must throw, because the cursor cannot continue.
+     */
+    public Cursor openCursor(
+            long keyspaceId,
+            byte @Nullable [] start,
+            byte @Nullable [] end,
+            boolean descending,
+            @Nullable Runnable skipLimitAction) {
+        checkOpen();
+        Keyspace keyspace = getKeyspace(keyspaceId);
+        keyspace.recordScan();
+        return new Cursor(version, keyspace, start, end, descending, true, skipLimitAction);
     }
 
     /** Opens an ascending cursor that adds nothing to the block cache. */
     public Cursor openUncachedCursor(long keyspaceId, byte[] start, byte @Nullable [] end) {
-        return new Cursor(version, getKeyspace(keyspaceId), start.length == 0 ? null : start, end, false, false);
+        return new Cursor(version, getKeyspace(keyspaceId), start.length == 0 ? null : start, end, false, false, null);
     }
 
     /** Like {@link Store#listMetadata}, at the index of this view. */

@@ -57,6 +57,11 @@ public interface EvaluationContext {
     /** Like {@link #recordWork} for the evaluation of {@code count} operands, which is much less than a unit each. */
     void recordEvaluations(int count);
 
+    /** Returns the action that throws to move the statement off its event loop, or null if it runs on none. */
+    default @Nullable Runnable findMoveToWorker() {
+        return null;
+    }
+
     StatementMemory getStatementMemory();
 
     SessionAccess getSessionAccess();

@@ -133,6 +133,11 @@ public final class ExecutionControl {
         return worker != null;
     }
 
+    /** Returns the action that throws to move the statement to a worker, or null if it is on one. */
+    public @Nullable Runnable findMoveToWorker() {
+        return isOnWorker() ? null : this::requireWorker;
+    }
+
     /** Returns whether the statement has moved to a worker for another reason than its disk reads. */
     public boolean hasUsedSlot() {
         return worker != null && !defersSlot;

@@ -164,8 +164,13 @@ public final class AccessPath {
         return candidates.isEmpty() ? this : IndexProbe.findSmallest(candidates, maxProbeEntryCount, view, context);
     }
 
-    Cursor openCursor(ReadView view, KeyRange range) {
-        return view.openCursor(table.getIndex(indexNumber).keyspaceId(), range.start(), range.end(), isDescending());
+    Cursor openCursor(ReadView view, KeyRange range, EvaluationContext context) {
+        return view.openCursor(
+                table.getIndex(indexNumber).keyspaceId(),
+                range.start(),
+                range.end(),
+                isDescending(),
+                context.findMoveToWorker());
     }
 
     @Nullable

@@ -33,7 +33,7 @@ final class IndexProbe implements AutoCloseable {
             for (int count = 0; count < maxEntryCount; count++) {
                 context.recordWork(1);
                 for (IndexProbe probe : probes) {
-                    if (!probe.readEntry()) {
+                    if (!probe.readEntry(context)) {
                         return probe.path;
                     }
                 }
@@ -44,13 +44,13 @@ final class IndexProbe implements AutoCloseable {
         }
     }
 
-    private boolean readEntry() {
+    private boolean readEntry(EvaluationContext context) {
         while (cursor == null || !cursor.next()) {
             if (!ranges.hasNext()) {
                 return false;
             }
             close();
-            cursor = path.openCursor(view, ranges.next());
+            cursor = path.openCursor(view, ranges.next(), context);
         }
         return true;
     }

@@ -130,7 +130,7 @@ public final class IndexScan {
             return fetcher.visitEntries(
                     range, expectedRowCount, entry -> visitStoredEntry(entry::getKey, entry::getValue));
         }
-        try (Cursor cursor = path.openCursor(view, range)) {
+        try (Cursor cursor = path.openCursor(view, range, context)) {
             Supplier<byte[]> keyReader = cursor::getKey;
             Supplier<byte @Nullable []> valueReader = cursor::getValue;
             while (cursor.next()) {

@@ -341,6 +341,11 @@ final class Execution implements ExecutionContext, StatementContext {
     }
 
     @Override
+    public @Nullable Runnable findMoveToWorker() {
+        return control.findMoveToWorker();
+    }
+
+    @Override
     public void recordWork(int units) {
         control.recordWork(units);
     }
