@@ -31,7 +31,6 @@ public final class DiskFaultInjector {
     private final Path directory;
 
     public DiskFaultInjector(LocalProcess process, Path dataDirectory, Path directory) throws Exception {
-        assumeTrue(Files.isExecutable(COMPILER), COMPILER + " is not installed");
         this.directory = directory;
         long pid = process.findHandle().orElseThrow().pid();
         ProcessBuilder builder = new ProcessBuilder(
@@ -39,17 +38,29 @@ public final class DiskFaultInjector {
                 .redirectErrorStream(true)
                 .redirectOutput(
                         ProcessBuilder.Redirect.appendTo(process.getLogFile().toFile()));
-        builder.environment().put("LD_PRELOAD", compileLibrary().toString());
-        builder.environment().put("QUORATE_FAULT_DIRECTORY", directory.toString());
-        builder.environment()
-                .put("QUORATE_FAULT_PREFIX", dataDirectory.toRealPath().toString());
+        preloadLibrary(builder, dataDirectory, directory);
         process.kill();
         Files.writeString(
                 process.getLogFile().resolveSibling("pid"),
                 Long.toString(builder.start().pid()));
     }
 
-    private Path compileLibrary() throws Exception {
+    /** Makes {@code dataDirectory} behave as a file system of {@code byteCount} bytes for the process of {@code builder}. */
+    public static void limitCapacity(ProcessBuilder builder, Path dataDirectory, Path directory, long byteCount)
+            throws Exception {
+        preloadLibrary(builder, dataDirectory, directory);
+        setCapacity(directory, byteCount);
+    }
+
+    private static void preloadLibrary(ProcessBuilder builder, Path dataDirectory, Path directory) throws Exception {
+        assumeTrue(Files.isExecutable(COMPILER), COMPILER + " is not installed");
+        builder.environment().put("LD_PRELOAD", compileLibrary(directory).toString());
+        builder.environment().put("QUORATE_FAULT_DIRECTORY", directory.toString());
+        builder.environment()
+                .put("QUORATE_FAULT_PREFIX", dataDirectory.toRealPath().toString());
+    }
+
+    private static Path compileLibrary(Path directory) throws Exception {
         Path source =
                 Path.of(DiskFaultInjector.class.getResource("disk-faults.c").toURI());
         Path library = directory.resolve("disk-faults.so");

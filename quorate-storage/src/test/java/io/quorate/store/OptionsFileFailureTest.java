@@ -1,8 +1,11 @@
 package io.quorate.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.quorate.testing.ExpectedFailure;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -10,6 +13,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.RocksDBException;
 
 /** RocksDB fails to write its OPTIONS file after it has created or dropped column families, as on a full disk. */
@@ -62,6 +67,29 @@ class OptionsFileFailureTest {
         fixture.getStore().flush();
         fixture.crashAndReopen();
         assertThat(fixture.listUnreferencedKeyspaces()).isEmpty();
+    }
+
+    /** RocksDB returns no handle if it cannot open the directory after it has recorded the column family. */
+    @Test
+    void opensAKeyspaceWhoseCreationReturnedNoHandle() throws RocksDBException {
+        byte[] name = NAMES.getFirst().toString().getBytes(StandardCharsets.UTF_8);
+        try (ColumnFamilyOptions options = new ColumnFamilyOptions()) {
+            fixture.getStore()
+                    .getGeneration()
+                    .database()
+                    .getRocksDb()
+                    .createColumnFamily(new ColumnFamilyDescriptor(name, options))
+                    .close();
+        }
+
+        Throwable failure = catchThrowable(() -> fixture.getStore().openKeyspaces(NAMES));
+
+        if (failure != null) {
+            assertThat(failure).rootCause().hasMessageContaining("Column family already exists");
+        }
+        ExpectedFailure.assertStillFails(
+                "bug-failed-keyspace-creation-stops-node-later",
+                () -> assertThat(failure).isNull());
     }
 
     /** Occupies the name of each temporary OPTIONS file with a directory that RocksDB cannot delete. */

@@ -1,6 +1,7 @@
 package io.quorate.node.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
@@ -47,6 +48,7 @@ import io.quorate.sql.TestEngine;
 import io.quorate.sql.TestLog;
 import io.quorate.store.payload.SessionResult;
 import io.quorate.store.payload.WriteEntryBuilder;
+import io.quorate.testing.ExpectedFailure;
 import io.quorate.testing.Polling;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
@@ -123,7 +125,11 @@ class RelaySessionTest {
                                         stream,
                                         "test",
                                         limits,
-                                        connection -> new RouterStream(context, connection, null, () -> {}))));
+                                        connection -> new RouterStream(
+                                                context,
+                                                connection,
+                                                new NodeStatePublisher(backend, () -> {}),
+                                                () -> {}))));
             }
         };
         ports = PortReservation.reservePorts(1);
@@ -779,6 +785,25 @@ class RelaySessionTest {
         limits.getRequestMemory().reserveMemory(limits.getRequestMemory().getCapacityBytes());
         assertThat(readMessage(sendAttach(MAX_CONNECTIONS + 1, 1, 1, state, 1))).isInstanceOf(Refusal.class);
         assertThat(findErrorCode(attachSession(2, 1), "UPDATE t SET n = 1")).isNull();
+    }
+
+    @Test
+    void acceptsMonitorAtConnectionLimit() throws InterruptedException {
+        for (long sessionId = 1; sessionId <= MAX_CONNECTIONS; sessionId++) {
+            assertThat(readMessage(sendAttach(sessionId, 1, 1, new SessionState(false, false, 0, 0, Map.of()), 0)))
+                    .isInstanceOf(Attached.class);
+        }
+        assertThat(limits.getConnectionCount()).isEqualTo(MAX_CONNECTIONS);
+        StreamClient monitor =
+                StreamClient.openStream(eventLoops.next(), ports.getLayout().nodeBasePort());
+
+        // The write fails if the node has already refused the stream.
+        var _ = catchThrowable(() -> monitor.sendMessage(new RelayMessage.Watch()));
+
+        Packet reply = monitor.readPacket();
+        ExpectedFailure.assertStillFails(
+                "bug-connection-limit-hides-primary-from-router",
+                () -> assertThat(reply.getType()).isNotEqualTo(Responses.ERROR));
     }
 
     /** Returns the packets that the client would receive. */

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.quorate.schema.Collation;
 import io.quorate.schema.Column;
 import io.quorate.schema.ColumnDefault;
+import io.quorate.schema.RowNumberColumn;
 import io.quorate.schema.TableChange;
 import io.quorate.schema.TableDefinition;
+import io.quorate.testing.ExpectedFailure;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.Optional;
@@ -67,11 +69,29 @@ class OvertakingTest {
         assertThat(added.defaultValue()).isEqualTo(new ColumnDefault.Constant(99999.99f));
     }
 
-    private Optional<Overtaking> planOvertaking(String running, String later) {
-        TableDefinition source = ((CreateTable)
-                        DdlParser.parseStatement("CREATE TABLE t (id INT PRIMARY KEY, a INT, b INT)", "shop"))
+    @Test
+    void overtakesIndexBuildAfterCancelledNumbering() {
+        TableDefinition source = RowNumberColumn.addTo(createTable(), "cancelled");
+        TableDefinition target = planChange(RowNumberColumn.removeFrom(source), "ADD KEY (a)")
+                .target()
+                .assignKeyspaceIds(keyspaceIds::incrementAndGet);
+
+        Optional<Overtaking> overtaking =
+                Overtaking.planOvertaking(new TableChange(source, target), layout -> planChange(layout, "ADD x INT"));
+
+        ExpectedFailure.assertStillFails(
+                "bug-cancelled-numbering-prevents-overtaking",
+                () -> assertThat(overtaking).isPresent());
+    }
+
+    private TableDefinition createTable() {
+        return ((CreateTable) DdlParser.parseStatement("CREATE TABLE t (id INT PRIMARY KEY, a INT, b INT)", "shop"))
                 .buildDefinition(Collation.DEFAULT, ZoneOffset.UTC)
                 .assignKeyspaceIds(keyspaceIds::incrementAndGet);
+    }
+
+    private Optional<Overtaking> planOvertaking(String running, String later) {
+        TableDefinition source = createTable();
         TableDefinition target = planChange(source, running).target().assignKeyspaceIds(keyspaceIds::incrementAndGet);
         return Overtaking.planOvertaking(new TableChange(source, target), layout -> planChange(layout, later));
     }
