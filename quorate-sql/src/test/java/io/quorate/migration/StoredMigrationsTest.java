@@ -12,6 +12,7 @@ import io.quorate.migration.MigrationEntry.Rollback;
 import io.quorate.migration.MigrationEntry.Start;
 import io.quorate.migration.MigrationEntry.Submit;
 import io.quorate.migration.pacing.Pacer;
+import io.quorate.schema.ForeignKey;
 import io.quorate.schema.RowNumberColumn;
 import io.quorate.schema.TableChange;
 import io.quorate.schema.TableDefinition;
@@ -184,6 +185,39 @@ class StoredMigrationsTest implements ApplyExecutor {
                 .isInstanceOfSatisfying(
                         Stage.RolledBack.class,
                         stage -> assertThat(stage.code()).isEqualTo(ErrorCode.TABLE_EXISTS));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"V4, false", "V5, true"})
+    void keepsTheBuildIfAChildMigrationPrecedesTheCutOver(GroupVersion groupVersion, boolean keepsBuild) {
+        fixture.applyPayload(groupVersion.encodeEntry());
+        TableDefinition parent = fixture.getTable();
+        ForeignKey key = new ForeignKey(
+                "owner",
+                parent.primaryKey().columnIds(),
+                new ForeignKey.Parent("shop", "items", List.of("id")),
+                ForeignKey.Action.RESTRICT,
+                ForeignKey.Action.RESTRICT,
+                "NONE",
+                false);
+        fixture.changeCatalog(new CatalogChange.CreateTable(
+                StoreFixture.ITEMS.withName("shop", "parts").withForeignKeys(List.of(key)), 0));
+        long childId = fixture.getStore().getCatalog().getTable("shop", "parts").id();
+        applyEntry(new Submit(createSpec("m1"), Controls.DEFAULT, TIME, null));
+        applyEntry(new Start(
+                "m1",
+                new MigrationPlan(createPlan(false).layoutVersion(), parent, parent.withName("shop", "owners"), 0)));
+        CutOver cutOver = new CutOver("m1", fixture.getStore().getAppliedIndex(), TIME, List.of());
+        MigrationSpec childSpec = new MigrationSpec(
+                "child", childId, "shop", "parts", "ALTER TABLE parts FORCE", "shop", ZoneOffset.UTC, null, false);
+        applyEntry(new Submit(childSpec, Controls.DEFAULT, TIME, null));
+
+        applyEntry(cutOver);
+
+        assertThat(getStage("m1")).isInstanceOf(keepsBuild ? Stage.Running.class : Stage.RolledBack.class);
+        applyEntry(createRollback("child", 1));
+        applyEntry(cutOver);
+        assertThat(getStage("m1")).isInstanceOf(keepsBuild ? Stage.Completed.class : Stage.RolledBack.class);
     }
 
     @Test

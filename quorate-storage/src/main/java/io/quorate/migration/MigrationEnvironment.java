@@ -1,6 +1,7 @@
 package io.quorate.migration;
 
 import io.quorate.store.GroupVersion;
+import java.util.List;
 
 /** The node on which a {@link MigrationStateMachine} runs. The changes for one entry take effect atomically. */
 public interface MigrationEnvironment {
@@ -8,6 +9,9 @@ public interface MigrationEnvironment {
     long getLayoutVersion(long tableId);
 
     GroupVersion getGroupVersion();
+
+    /** Returns the ids of the children whose definitions the cut-over of {@code plan} would change. */
+    List<Long> listDependentIds(MigrationPlan plan);
 
     long allocateKeyspaceId();
 

@@ -74,6 +74,7 @@ public final class MigrationStateMachine {
                 return applyEntry(index, fenced);
             }
             case CutOver cutOver -> {
+                checkDependentsAreNotMigrating(cutOver);
                 return applyCutOver(index, cutOver);
             }
         }
@@ -244,6 +245,14 @@ public final class MigrationStateMachine {
         Migration migration = getMigration("retry", retry.id());
         if (migration.stage() instanceof Stage.RolledBack && migration.attempt() == retry.attempt()) {
             enqueueMigration(migration.createNextAttempt(index, retry.time(), retry.dataLossPolicy()));
+        }
+    }
+
+    /** A child's migration can be submitted after the primary's decision. A rejection keeps the build, unlike a rollback. */
+    private void checkDependentsAreNotMigrating(CutOver cutOver) {
+        if (environment.getGroupVersion().isAtLeast(GroupVersion.V5)
+                && getMigration("cut over", cutOver.id()).stage() instanceof Stage.Running running) {
+            environment.listDependentIds(running.plan()).forEach(this::checkTableIsNotMigrating);
         }
     }
 

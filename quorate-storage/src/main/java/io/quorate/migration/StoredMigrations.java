@@ -13,6 +13,7 @@ import io.quorate.store.EntryHandler;
 import io.quorate.store.GroupVersion;
 import io.quorate.store.Store;
 import io.quorate.store.StoreCheckpoint;
+import io.quorate.store.catalog.CatalogEditor;
 import io.quorate.store.catalog.CatalogTransition;
 import io.quorate.store.payload.PayloadKind;
 import java.util.ArrayList;
@@ -130,6 +131,11 @@ public final class StoredMigrations implements EntryHandler, MigrationEnvironmen
     @Override
     public GroupVersion getGroupVersion() {
         return applier.getGroupVersion();
+    }
+
+    @Override
+    public List<Long> listDependentIds(MigrationPlan plan) {
+        return CatalogEditor.predictDependentIds(applier.getCatalog(), getGroupVersion(), plan.target());
     }
 
     @Override

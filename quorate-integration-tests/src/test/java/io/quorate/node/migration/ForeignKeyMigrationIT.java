@@ -88,6 +88,26 @@ class ForeignKeyMigrationIT {
     }
 
     @Test
+    void refusesAMigrationWhoseCutOverWouldDeadlock() throws SQLException {
+        executeOnPrimary(
+                "ALTER TABLE children " + ADD_KEY,
+                "ALTER TABLE parents ADD child INT, ADD FOREIGN KEY (child) REFERENCES children (id)",
+                "SET foreign_key_checks = 0",
+                "ALTER TABLE children MODIFY parent BIGINT",
+                "ALTER TABLE parents MODIFY child BIGINT");
+        startMigration("MODIFY id BIGINT, ADD KEY (note)", "--postpone-cut-over", "--wait");
+        String statement = "ALTER TABLE parents MODIFY id BIGINT, ADD KEY (child, id)";
+
+        assertThat(CLUSTER.runCommand("migration", "start", statement, "--database=" + id)
+                        .stderr())
+                .contains("would wait for each other");
+
+        runControl("complete");
+        waitForState(State.COMPLETED);
+        executeOnPrimary(statement);
+    }
+
+    @Test
     void abortsAnOpenTransactionThatHasDeletedAParent() throws SQLException {
         executeOnPrimary("ALTER TABLE children ADD KEY (parent)");
         try (Connection connection = CLUSTER.connectToPrimary("g1")) {

@@ -188,7 +188,14 @@ final class MigrationDriver {
     }
 
     private void cutOverOrWait(Migration migration, List<String> leftOutNodes) {
-        MigrationPlan plan = ((Stage.Running) migration.stage()).plan();
+        Stage.Running running = (Stage.Running) migration.stage();
+        MigrationPlan plan = running.plan();
+        // Concurrent submissions, or a key that was added later, escape the check at the start.
+        Optional<String> deadlock = services.planner().findCutOverDeadlock(plan, running.buildId());
+        if (deadlock.isPresent()) {
+            trackStep(rollBack(migration, ErrorCode.LOCK_NOWAIT, deadlock.get()));
+            return;
+        }
         String reason = plan.getMethod() == MigrationPlan.Method.REWRITE
                         && services.isRewriteDelayed().test(plan.source().id())
                 ? "a consistency check, backup or repair is comparing the table again after its previous rewrite"
@@ -207,7 +214,7 @@ final class MigrationDriver {
             controller.onStepEnded(false, System.nanoTime());
             return;
         }
-        CompletableFuture<?> outcome = cutOver(migration, (Stage.Running) migration.stage(), leftOutNodes);
+        CompletableFuture<?> outcome = cutOver(migration, running, leftOutNodes);
         cutOverGuard.recordStart(leftOutNodes, outcome);
         trackStep(outcome);
     }

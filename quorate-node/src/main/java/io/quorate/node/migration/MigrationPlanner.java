@@ -41,11 +41,15 @@ import io.quorate.transaction.InternalDatabase;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /** Plans a migration against the current catalog, and checks that it can run. Failures are {@code SqlException}s. */
@@ -90,6 +94,9 @@ final class MigrationPlanner {
         MigrationPlan plan = planChange(spec, time);
         CatalogBudget.PROCESS.checkChange(
                 store.getCatalog(), migrations.get().listTargets(), plan.source(), plan.target());
+        findCutOverDeadlock(plan, Long.MAX_VALUE).ifPresent(deadlock -> {
+            throw new SqlException(ErrorCode.LOCK_NOWAIT, "cannot start migration " + spec.id() + ": " + deadlock);
+        });
         if (plan.usesRowNumbers()) {
             planNumbering(plan);
         }
@@ -198,6 +205,36 @@ final class MigrationPlanner {
         return RelatedTables.listDependentIds(store.getCatalog(), store.getGroupVersion(), plan).stream()
                 .flatMap(tableId -> migrations.get().findQueueHead(tableId).stream())
                 .findFirst();
+    }
+
+    /**
+     * Describes a cycle of {@link #findDependentMigration} waits through {@code plan} and builds before {@code buildId}. Only
+     * the last build of a cycle finds it, so the others can complete.
+     */
+    Optional<String> findCutOverDeadlock(MigrationPlan plan, long buildId) {
+        Catalog catalog = store.getCatalog();
+        Migrations current = migrations.get();
+        Deque<Long> pendingTableIds =
+                new ArrayDeque<>(RelatedTables.listDependentIds(catalog, store.getGroupVersion(), plan));
+        Set<Long> visitedTableIds = new HashSet<>();
+        while (!pendingTableIds.isEmpty()) {
+            long tableId = pendingTableIds.remove();
+            Migration head = current.findQueueHead(tableId).orElse(null);
+            if (visitedTableIds.add(tableId)
+                    && head != null
+                    && head.stage() instanceof Stage.Running running
+                    && running.buildId() < buildId) {
+                List<Long> dependentIds =
+                        RelatedTables.listDependentIds(catalog, store.getGroupVersion(), running.plan());
+                if (dependentIds.contains(plan.source().id())) {
+                    return Optional.of(
+                            "its cut-over and that of migration %s would wait for each other, because each changes a foreign key in a cycle of tables; run it again after %1$s has ended"
+                                    .formatted(head.getId()));
+                }
+                pendingTableIds.addAll(dependentIds);
+            }
+        }
+        return Optional.empty();
     }
 
     RelatedTables findRelatedTables(MigrationSpec spec, MigrationPlan plan) {

@@ -1,6 +1,5 @@
 package io.quorate.node.migration;
 
-import io.quorate.base.SqlException;
 import io.quorate.migration.MigrationPlan;
 import io.quorate.migration.MigrationSpec;
 import io.quorate.schema.TableDefinition;
@@ -39,16 +38,6 @@ record RelatedTables(List<Long> parentIds, List<Long> dependentIds) {
 
     /** Returns the children whose definitions the cut-over changes, also those that are parents. */
     static List<Long> listDependentIds(Catalog catalog, GroupVersion groupVersion, MigrationPlan plan) {
-        if (!catalog.hasForeignKeys()) {
-            return List.of();
-        }
-        CatalogEditor trial = CatalogEditor.createTrial(catalog, groupVersion);
-        try {
-            trial.replaceTable(plan.target(), 0);
-            return trial.listDependentIds();
-        } catch (SqlException _) {
-            // Apply rolls the migration back with the same error.
-            return List.of();
-        }
+        return CatalogEditor.predictDependentIds(catalog, groupVersion, plan.target());
     }
 }

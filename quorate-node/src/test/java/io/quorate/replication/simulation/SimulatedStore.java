@@ -7,6 +7,7 @@ import io.quorate.migration.Controls;
 import io.quorate.migration.Migration;
 import io.quorate.migration.MigrationEntry;
 import io.quorate.migration.MigrationEnvironment;
+import io.quorate.migration.MigrationPlan;
 import io.quorate.migration.MigrationStateMachine;
 import io.quorate.migration.Stage;
 import io.quorate.node.replica.SimulatedPipeline;
@@ -18,6 +19,7 @@ import io.quorate.store.StoreFixture;
 import io.quorate.store.catalog.Catalog;
 import io.quorate.store.payload.PayloadKind;
 import io.quorate.store.payload.WriteEntryBuilder.TableHeader;
+import java.util.List;
 import java.util.Map;
 
 /** Applies entries to {@link Tables}, with the production {@link MigrationStateMachine}. */
@@ -147,6 +149,11 @@ final class SimulatedStore implements MigrationEnvironment, SimulatedPipeline.Ap
     @Override
     public GroupVersion getGroupVersion() {
         return GroupVersion.LATEST;
+    }
+
+    @Override
+    public List<Long> listDependentIds(MigrationPlan plan) {
+        return List.of();
     }
 
     @Override

@@ -1,8 +1,11 @@
 package io.quorate.store.catalog;
 
+import static java.util.Objects.requireNonNull;
+
 import io.quorate.base.ErrorCode;
 import io.quorate.base.SqlException;
 import io.quorate.schema.DatabaseDefinition;
+import io.quorate.schema.ForeignKey;
 import io.quorate.schema.ForeignKeyLink;
 import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.TableDefinition;
@@ -17,15 +20,17 @@ import io.quorate.store.catalog.CatalogChange.RenameTable;
 import io.quorate.store.catalog.CatalogChange.TruncateTable;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 
 /** Derives the next catalog without side effects. An invalid change throws {@code SqlException}. */
 public final class CatalogEditor {
+    private record TableName(String database, String name) {}
+
     private final long schemaVersion;
     private final GroupVersion groupVersion;
     private final Map<String, DatabaseDefinition> databases = new HashMap<>();
@@ -34,6 +39,11 @@ public final class CatalogEditor {
     private final Set<Long> dependentIds = new TreeSet<>();
     private long lastId;
 
+    // These summarize the tables, so that the cost of one change does not depend on their number.
+    private final Set<TableName> tableNames = new HashSet<>();
+    private final Map<TableName, Set<Long>> childIdsByParent = new HashMap<>();
+    private int keyspaceCount;
+
     /** {@code lastId} is the highest table or keyspace id assigned so far. */
     public CatalogEditor(Catalog catalog, long lastId, GroupVersion groupVersion) {
         this.groupVersion = groupVersion;
@@ -41,11 +51,27 @@ public final class CatalogEditor {
         this.tables = new HashMap<>(catalog.getVersionedTables());
         this.lastId = lastId;
         catalog.listDatabases().forEach(database -> databases.put(database.name(), database));
+        tables.values().forEach(table -> indexTable(table.definition()));
     }
 
     /** Returns an editor for a prediction, whose new ids are not the ones that apply assigns. */
     public static CatalogEditor createTrial(Catalog catalog, GroupVersion groupVersion) {
         return new CatalogEditor(catalog, Long.MAX_VALUE / 2, groupVersion);
+    }
+
+    /** Returns the children whose definitions change if {@code target} replaces its table, or none if it cannot. */
+    public static List<Long> predictDependentIds(Catalog catalog, GroupVersion groupVersion, TableDefinition target) {
+        if (!catalog.hasForeignKeys()) {
+            return List.of();
+        }
+        CatalogEditor trial = createTrial(catalog, groupVersion);
+        try {
+            trial.replaceTable(target, 0);
+            return trial.listDependentIds();
+        } catch (SqlException _) {
+            // Apply rolls the migration back with the same error.
+            return List.of();
+        }
     }
 
     public void applyChange(CatalogChange change) {
@@ -72,7 +98,9 @@ public final class CatalogEditor {
     }
 
     private void addChangedTable(TableDefinition source, TableDefinition target, long autoIncrement) {
-        editTables(child -> child.followParent(source, target));
+        editTables(
+                childIdsByParent.getOrDefault(getTableName(source), Set.of()),
+                child -> child.followParent(source, target));
         addTable(target, autoIncrement);
     }
 
@@ -86,13 +114,15 @@ public final class CatalogEditor {
             return;
         }
         Catalog catalog = buildCatalog();
-        editTables(child -> child.editForeignKeys(key -> {
-            TableDefinition parent =
-                    catalog.findTable(key.parent().database(), key.parent().table());
-            return parent != null && (isChanged(catalog, parent) || isChanged(catalog, child))
-                    ? key.withWidened(isWidened(ForeignKeyLink.resolveKey(child, key, parent)))
-                    : key;
-        }));
+        editTables(
+                tables.keySet(),
+                child -> child.editForeignKeys(key -> {
+                    TableDefinition parent = catalog.findTable(
+                            key.parent().database(), key.parent().table());
+                    return parent != null && (isChanged(catalog, parent) || isChanged(catalog, child))
+                            ? key.withWidened(isWidened(ForeignKeyLink.resolveKey(child, key, parent)))
+                            : key;
+                }));
     }
 
     private boolean isWidened(ForeignKeyLink link) {
@@ -104,11 +134,13 @@ public final class CatalogEditor {
     }
 
     /** The order of the tables decides which error every node reports. */
-    private void editTables(UnaryOperator<TableDefinition> edit) {
-        for (VersionedTable table : new TreeMap<>(tables).values()) {
+    private void editTables(Set<Long> tableIds, UnaryOperator<TableDefinition> edit) {
+        for (long tableId : new TreeSet<>(tableIds)) {
+            VersionedTable table = requireNonNull(tables.get(tableId));
             TableDefinition edited = edit.apply(table.definition());
             if (!edited.equals(table.definition())) {
-                tables.put(edited.id(), new VersionedTable(edited, schemaVersion));
+                unindexTable(table.definition());
+                putTable(edited);
                 if (table.layoutVersion() != schemaVersion) {
                     dependentIds.add(edited.id());
                 }
@@ -145,7 +177,14 @@ public final class CatalogEditor {
             throw new SqlException(
                     ErrorCode.DROP_UNKNOWN_DATABASE, "Can't drop database '" + name + "'; database doesn't exist");
         }
-        tables.values().removeIf(table -> table.definition().database().equals(name));
+        List<TableDefinition> droppedTables = tables.values().stream()
+                .map(VersionedTable::definition)
+                .filter(table -> table.database().equals(name))
+                .toList();
+        for (TableDefinition table : droppedTables) {
+            tables.remove(table.id());
+            unindexTable(table);
+        }
     }
 
     private void checkDatabaseExists(String name) {
@@ -162,21 +201,17 @@ public final class CatalogEditor {
 
     private void addTable(TableDefinition table, long autoIncrement) {
         checkDatabaseExists(table.database());
-        int keyspaceCount = table.indexes().size();
-        for (VersionedTable existing : tables.values()) {
-            TableDefinition other = existing.definition();
-            if (other.name().equals(table.name()) && other.database().equals(table.database())) {
-                throw new SqlException(ErrorCode.TABLE_EXISTS, "Table '" + table.name() + "' already exists");
-            }
-            keyspaceCount += other.indexes().size();
+        if (tableNames.contains(getTableName(table))) {
+            throw new SqlException(ErrorCode.TABLE_EXISTS, "Table '" + table.name() + "' already exists");
         }
-        if (keyspaceCount > Catalog.MAX_KEYSPACE_COUNT) {
+        int newKeyspaceCount = keyspaceCount + table.indexes().size();
+        if (newKeyspaceCount > Catalog.MAX_KEYSPACE_COUNT) {
             throw new SqlException(
                     ErrorCode.TOO_MANY_KEYS,
                     "Table '%s' would give the group %d indexes, and the limit is %d; drop a table or an index"
-                            .formatted(table.getQualifiedName(), keyspaceCount, Catalog.MAX_KEYSPACE_COUNT));
+                            .formatted(table.getQualifiedName(), newKeyspaceCount, Catalog.MAX_KEYSPACE_COUNT));
         }
-        tables.put(table.id(), new VersionedTable(table, schemaVersion));
+        putTable(table);
         autoIncrements.put(table.id(), autoIncrement);
     }
 
@@ -188,6 +223,33 @@ public final class CatalogEditor {
                     ErrorCode.NO_SUCH_TABLE,
                     "Table with id " + tableId + " was dropped or truncated by a concurrent statement");
         }
+        unindexTable(table.definition());
         return table.definition();
+    }
+
+    private void putTable(TableDefinition table) {
+        tables.put(table.id(), new VersionedTable(table, schemaVersion));
+        indexTable(table);
+    }
+
+    private void indexTable(TableDefinition table) {
+        tableNames.add(getTableName(table));
+        keyspaceCount += table.indexes().size();
+        table.foreignKeys().forEach(key -> getChildIds(key).add(table.id()));
+    }
+
+    private void unindexTable(TableDefinition table) {
+        tableNames.remove(getTableName(table));
+        keyspaceCount -= table.indexes().size();
+        table.foreignKeys().forEach(key -> getChildIds(key).remove(table.id()));
+    }
+
+    private Set<Long> getChildIds(ForeignKey key) {
+        return childIdsByParent.computeIfAbsent(
+                new TableName(key.parent().database(), key.parent().table()), _ -> new HashSet<>());
+    }
+
+    private static TableName getTableName(TableDefinition table) {
+        return new TableName(table.database(), table.name());
     }
 }
