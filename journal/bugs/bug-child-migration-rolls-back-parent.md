@@ -8,4 +8,7 @@
 
 **Fix.** From group version 5 on, apply rejects such a cut-over entry, as it does after a pause. The build stays, and the primary decides again.
 
+The script then showed a second race: the child's statement got error 3734, because the planner read the child before the parent's cut-over and the parent
+after it. It now reads both from one catalog. Only the script covers that.
+
 **Test.** `StoredMigrationsTest.keepsTheBuildIfAChildMigrationPrecedesTheCutOver` failed without the fix.

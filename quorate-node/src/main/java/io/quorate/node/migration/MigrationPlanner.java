@@ -271,8 +271,10 @@ final class MigrationPlanner {
     }
 
     MigrationPlan planChange(MigrationSpec spec, Instant time) {
-        MigrationPlan plan = planLayout(spec, time);
-        TableDefinition target = new ForeignKeyRules(store.getCatalog(), store.getGroupVersion(), spec.foreignKeyMode())
+        // A parent's cut-over changes this table too, so both must come from the same catalog.
+        Catalog catalog = store.getCatalog();
+        MigrationPlan plan = planLayout(catalog, spec, time);
+        TableDefinition target = new ForeignKeyRules(catalog, store.getGroupVersion(), spec.foreignKeyMode())
                 .resolveChange(plan.source(), plan.target());
         new TableChange(plan.source(), target)
                 .listAddedForeignKeys()
@@ -294,8 +296,7 @@ final class MigrationPlanner {
                 .anyMatch(column -> column.type().kind() != TypeKind.JSON);
     }
 
-    private MigrationPlan planLayout(MigrationSpec spec, Instant time) {
-        Catalog catalog = store.getCatalog();
+    private MigrationPlan planLayout(Catalog catalog, MigrationSpec spec, Instant time) {
         TableDefinition source = catalog.findTable(spec.tableId());
         if (source == null) {
             throw spec.createMissingTableError();
