@@ -143,7 +143,7 @@ class DerivedStatementIT {
                 "child RENAME COLUMN code TO owner, DROP doubled",
                 "child RENAME COLUMN code TO owner, ADD code INT AS (id * 3) FIRST",
                 "child ADD next INT AS (code + 1), ADD UNIQUE (id, next); ALTER TABLE child DROP next, RENAME COLUMN code TO owner",
-                "child ADD owner INT, ADD UNIQUE (code), ADD FOREIGN KEY (owner) REFERENCES child (code)",
+                "child ADD owner INT, ADD number INT; ALTER TABLE child ADD UNIQUE (number), ADD FOREIGN KEY (owner) REFERENCES child (number)",
                 "child MODIFY code INT AFTER doubled"
             })
     void changesColumnOfForeignKey(String change) throws SQLException {
