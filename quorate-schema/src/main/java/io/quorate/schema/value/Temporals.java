@@ -85,7 +85,7 @@ public final class Temporals {
      * Returns the offset of {@code zone} at the instant that {@code value} names, or {@code zone} itself for a local time.
      * A local time can occur twice, so only the offset leads from {@link #toDateTime} back to that instant.
      */
-    static ZoneId resolveZone(Object value, ZoneId zone) {
+    public static ZoneId resolveZone(Object value, ZoneId zone) {
         if (value instanceof Instant instant) {
             return zone.getRules().getOffset(instant);
         }

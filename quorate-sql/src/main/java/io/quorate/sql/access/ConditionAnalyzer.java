@@ -6,6 +6,9 @@ import io.quorate.language.function.ExpressionBinder;
 import io.quorate.language.syntax.Node;
 import io.quorate.language.syntax.Statement;
 import io.quorate.schema.TypeKind;
+import io.quorate.schema.value.Temporals;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -123,10 +126,33 @@ final class ConditionAnalyzer {
                 ? List.of(List.of(new KeyCondition(
                         position,
                         KeyCondition.Operator.EQUAL,
-                        List.of(comparison.convertOperand(candidate)),
+                        List.of(convertKeyOperand(
+                                comparison, column, candidate, candidate.getKind() == TypeKind.TIMESTAMP)),
                         candidates.values(),
                         candidates.estimatedCount())))
                 : UNRESTRICTED;
+    }
+
+    /**
+     * The comparison uses local times, which are ambiguous in the hour that daylight saving repeats. If {@code keepsInstant}
+     * and {@code operand} names an instant, that is the key. MySQL uses it for an equality with another TIMESTAMP, and for a
+     * string with an offset in a list or in BETWEEN.
+     */
+    private static Expression convertKeyOperand(
+            Comparison comparison, Expression column, Expression operand, boolean keepsInstant) {
+        Expression converted = comparison.convertOperand(operand);
+        if (!keepsInstant || column.getKind() != TypeKind.TIMESTAMP) {
+            return converted;
+        }
+        return converted.withEvaluator((row, context) -> {
+            Object value = converted.evaluate(row, context);
+            Object original = context.getTimeZone().getRules().isFixedOffset() ? null : operand.evaluate(row, context);
+            return original != null
+                            && value instanceof LocalDateTime localTime
+                            && Temporals.resolveZone(original, context.getTimeZone()) instanceof ZoneOffset offset
+                    ? localTime.toInstant(offset)
+                    : value;
+        });
     }
 
     private static boolean roundsColumn(Comparison comparison, Expression column) {
@@ -175,7 +201,10 @@ final class ConditionAnalyzer {
                 return UNRESTRICTED;
             }
             roundsColumn |= roundsColumn(comparison, column);
-            values.add(comparison.convertOperand(value));
+            boolean keepsInstant = operandNodes.get(index) instanceof Node.ColumnName
+                    ? operator.isEquality() && value.getKind() == TypeKind.TIMESTAMP
+                    : operands.size() > 2 && value.constant() && value.getKind().isString();
+            values.add(convertKeyOperand(comparison, column, value, keepsInstant));
         }
 
         if (operation.equals("BETWEEN")) {

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A comparison of a column with values that are constant in a scan.
  *
- * @param values alternatives for an equality, and otherwise one value, converted to the domain of the comparison
+ * @param values alternatives for an equality, and otherwise one value, converted to the domain of the comparison.
+ *     For a TIMESTAMP column, a value can be an {@code Instant}.
  * @param candidates null, or the {@code List} of the values of a subquery, each of which the only one of {@code values}
  *     converts as a row of one column
  */

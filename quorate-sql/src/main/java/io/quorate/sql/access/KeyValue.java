@@ -19,6 +19,7 @@ import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 
 /**
  * The value of a column's type that is nearest to a comparison operand: no value of the type lies between them.
@@ -48,6 +49,9 @@ record KeyValue(Object value, int order) {
                 yield new KeyValue(dateTime.toLocalDate(), LocalTime.MIDNIGHT.compareTo(dateTime.toLocalTime()));
             }
             case DATETIME, TIMESTAMP -> {
+                if (operand instanceof Instant exact) {
+                    yield of(LocalDateTime.ofInstant(exact, ZoneOffset.UTC), type, ZoneOffset.UTC);
+                }
                 LocalDateTime rounded = Temporals.roundDateTime((LocalDateTime) operand, type.scale());
                 if (type.kind() == TypeKind.DATETIME) {
                     yield new KeyValue(rounded, SortKeys.compareKeys(rounded, operand));
