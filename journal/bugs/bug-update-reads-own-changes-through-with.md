@@ -9,6 +9,6 @@
 **Fix.** If the assignments read the target, `UpdatePlan` defers all writes from the first row for which a subquery runs, or from the start if `WHERE` has read the target. The deferred values count as the statement's memory.
 
 Computing all rows first was tried, as [once before](../joins.md), and failed `joins.sql`: for `IF(id = 1, 100, (SELECT MAX(...) FROM (...) x))`, MySQL does see the first row's change.
-Two separate derived tables that are first needed for different rows both show the earlier state, where MySQL shows each its own.
+This rule was too broad for separate derived tables, and was [narrowed](bug-derived-tables-of-update-share-one-state.md).
 
 **Tests.** `derived-values.sql` in `RecordedStatementTest`.

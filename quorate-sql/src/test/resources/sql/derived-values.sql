@@ -206,3 +206,71 @@ SELECT 'long text' UNION ALL SELECT -2 / 3
 --> (long text; -0.666666) [TEXT]
 SELECT 'A' UNION ALL SELECT 2.5 / 7
 --> (A; 0.357142) [TEXT]
+CREATE TABLE s (id INT PRIMARY KEY, p INT)
+--> ok 0
+REPLACE INTO s VALUES (1, 10), (2, 20), (3, 30)
+--> ok 3
+UPDATE s SET p = CASE id WHEN 1 THEN (SELECT p FROM (SELECT * FROM s) a WHERE id=2) ELSE (SELECT p FROM (SELECT * FROM s) b WHERE id=1) END WHERE id<3
+--> ok 1
+SELECT p FROM s
+--> (20; 20; 30) [INT]
+REPLACE INTO s VALUES (1, 10), (2, 20), (3, 30)
+--> ok 4
+WITH a AS (SELECT * FROM s), b AS (SELECT * FROM s) UPDATE s SET p = CASE id WHEN 1 THEN (SELECT p FROM a WHERE id=2) ELSE (SELECT p FROM b WHERE id=1) END WHERE id<3
+--> ok 1
+SELECT p FROM s
+--> (20; 20; 30) [INT]
+REPLACE INTO s VALUES (1, 10), (2, 20), (3, 30)
+--> ok 4
+UPDATE s SET p = IF(id=1,1000,(SELECT SUM(p) FROM (SELECT * FROM s) b)) WHERE id+0 IN (SELECT id FROM (SELECT id FROM s) a) OR id=7
+--> ok 3
+SELECT p FROM s
+--> (1000; 1050; 1050) [INT]
+REPLACE INTO s VALUES (1, 10), (2, 20), (3, 30)
+--> ok 6
+UPDATE s SET p = (SELECT SUM(p) FROM (SELECT * FROM s) a WHERE a.id<=s.id)
+--> ok 2
+SELECT p FROM s
+--> (10; 30; 60) [INT]
+REPLACE INTO s VALUES (1, 10), (2, 20), (3, 30)
+--> ok 5
+UPDATE s SET p = (SELECT x FROM (SELECT SUM(p) x FROM s i WHERE i.id<=s.id) a)
+--> ok 2
+SELECT p FROM s
+--> (10; 30; 70) [INT]
+REPLACE INTO s VALUES (1, 10), (2, 20), (3, 30)
+--> ok 5
+UPDATE s SET p = IF(id=1,(SELECT 1000 FROM (SELECT 1) z WHERE s.id),(SELECT SUM(p) FROM (SELECT * FROM s) b))
+--> ok 3
+SELECT p FROM s
+--> (1000; 1050; 1050) [INT]
+REPLACE INTO s VALUES (1, 10), (2, 20), (3, 30)
+--> ok 6
+WITH o AS (SELECT * FROM s), q AS (SELECT * FROM o) UPDATE s SET p = CASE id WHEN 1 THEN (SELECT SUM(p) FROM o) ELSE (SELECT SUM(p) FROM q) END
+--> ok 3
+SELECT p FROM s
+--> (60; 110; 110) [INT]
+REPLACE INTO s VALUES (1, 10), (2, 20), (3, 30)
+--> ok 6
+UPDATE s SET p = (SELECT COALESCE(SUM(p), 0) FROM (SELECT * FROM s) a WHERE s.id > 1) + (SELECT COALESCE(MAX(p), 0) FROM (SELECT * FROM s) b WHERE s.id > 2)
+--> ok 3
+SELECT p FROM s
+--> (0; 60; 90) [INT]
+REPLACE INTO s VALUES (1, 10), (2, 20), (3, 30)
+--> ok 6
+WITH o AS (SELECT DISTINCT id, p FROM s) UPDATE s SET p = IF(id = 1, (SELECT SUM(p) FROM (SELECT * FROM o) a), (SELECT SUM(p) FROM (SELECT * FROM o) b))
+--> ok 3
+SELECT p FROM s
+--> (60; 60; 60) [INT]
+REPLACE INTO s VALUES (1, 10), (2, 20), (3, 30)
+--> ok 6
+UPDATE s SET p = (SELECT IF(s.id = 1, 1000, (SELECT SUM(p) FROM (SELECT * FROM s) a)))
+--> ok 3
+SELECT p FROM s
+--> (1000; 1050; 1050) [INT]
+REPLACE INTO s VALUES (1, 10), (2, 20), (3, 30)
+--> ok 6
+UPDATE s SET p = (SELECT SUM(p) FROM (SELECT * FROM s WHERE id < 3 UNION ALL SELECT * FROM s) a WHERE a.id <= s.id)
+--> ok 3
+SELECT p FROM s
+--> (20; 60; 90) [INT]

@@ -149,7 +149,7 @@ record QueryParser(TokenCursor cursor) {
                 List.of(SelectListParser.ALL_COLUMNS),
                 cursor.getNesting()
                         .addLevel(new TableSource.Derived(
-                                branches, distinctBranchCount, "", List.of(), TableSource.DerivedKind.PLAIN)),
+                                branches, distinctBranchCount, "", List.of(), TableSource.DerivedKind.PLAIN, "")),
                 Statement.Selection.of(null),
                 List.of(),
                 null,

@@ -128,7 +128,8 @@ record TableParser(TokenCursor cursor) {
                             0,
                             alias,
                             readColumnNames(),
-                            isLateral ? TableSource.DerivedKind.LATERAL : TableSource.DerivedKind.PLAIN));
+                            isLateral ? TableSource.DerivedKind.LATERAL : TableSource.DerivedKind.PLAIN,
+                            ""));
         }
         if (cursor.isNextAnyOf("(")) {
             Token first = cursor.peekToken(0);
@@ -149,7 +150,8 @@ record TableParser(TokenCursor cursor) {
                             0,
                             table.alias(),
                             common.columnNames(),
-                            TableSource.DerivedKind.COMMON));
+                            TableSource.DerivedKind.COMMON,
+                            common.name()));
         }
         return new TableSource.Named(table.database(), table.name(), table.alias(), table.aliased(), hints);
     }

@@ -45,13 +45,15 @@ public sealed interface TableSource {
      * The union of one or more queries, without duplicates among the first {@code distinctBranchCount}.
      *
      * @param columnNames empty if the columns have the labels of the first query
+     * @param queryName the name of the WITH query that this refers to, or empty
      */
     record Derived(
             List<Statement.Select> branches,
             int distinctBranchCount,
             String alias,
             List<String> columnNames,
-            DerivedKind kind)
+            DerivedKind kind,
+            String queryName)
             implements TableSource {}
 
     /** Which columns of other tables a derived table can read. */

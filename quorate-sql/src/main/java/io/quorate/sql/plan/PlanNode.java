@@ -57,12 +57,25 @@ public sealed interface PlanNode extends RowSource
         }
     }
 
-    /** The result of another query; {@code alias} is empty for a UNION outside a FROM clause. */
-    record DerivedTable(PlanNode input, String alias) implements PlanNode {
+    /**
+     * The result of another query.
+     *
+     * @param alias empty for a UNION outside a FROM clause
+     * @param locksAllRows whether {@code input} runs to its end, for its locks, even if the consumer needs no more rows
+     */
+    record DerivedTable(PlanNode input, String alias, boolean locksAllRows) implements PlanNode {
         @Override
         public boolean produceRows(ExecutionContext context, Predicate<@Nullable Object[]> consumer) {
             context.recordCachedRead(input);
-            return input.produceRows(context, consumer);
+            if (!locksAllRows) {
+                return input.produceRows(context, consumer);
+            }
+            boolean[] needsRows = {true};
+            input.produceRows(context, row -> {
+                needsRows[0] = needsRows[0] && consumer.test(row);
+                return true;
+            });
+            return needsRows[0];
         }
     }
 

@@ -54,8 +54,9 @@ sealed interface Relation {
                 .toList();
         boolean isCorrelated =
                 !planning.references().retainOuterReferences(mark, outerScope).isEmpty();
+        boolean isMaterialized = !derived.alias().isEmpty() && (!isMerged || selectsFromUnion(derived));
         if (!derived.alias().isEmpty()) {
-            planning.tables().markDerived(firstUseIndex);
+            planning.tables().markDerived(firstUseIndex, derived.queryName(), isMaterialized, isCorrelated);
         }
         if (isCorrelated && derived.kind() == TableSource.DerivedKind.COMMON) {
             throw SqlException.unsupported("a WITH query that reads a column of an outer query");
@@ -102,8 +103,16 @@ sealed interface Relation {
             parts.addFirst(PlanNode.Distinct.of(
                     PlanNode.Append.of(sources.subList(0, distinctCount)), types, isCompared, planning.binding()));
         }
+        boolean locksAllRows = isMaterialized && planning.tables().hasLockingUse(firstUseIndex);
         return new Computed(
-                entries, new PlanNode.DerivedTable(PlanNode.Append.of(parts), derived.alias()), isCorrelated);
+                entries,
+                new PlanNode.DerivedTable(PlanNode.Append.of(parts), derived.alias(), locksAllRows),
+                isCorrelated);
+    }
+
+    private static boolean selectsFromUnion(TableSource.Derived derived) {
+        return derived.branches().getFirst().from() instanceof TableSource.Derived union
+                && union.alias().isEmpty();
     }
 
     private static List<ResultColumn> renameColumns(List<ResultColumn> columns, List<String> names) {

@@ -116,6 +116,7 @@ public final class Subqueries {
         }
         PlanningContext planning = scope.getPlanning();
         int mark = planning.references().getMark();
+        int firstUseIndex = planning.tables().getUseCount();
         int previousVolatileCount = planning.binding().getVolatileCount();
         QueryPlan plan = switch (node) {
             case Node.Exists _ -> QueryPlanner.planNestedQuery(limitToOneRow(query), planning, scope);
@@ -133,6 +134,7 @@ public final class Subqueries {
                 node instanceof Node.Exists && query.from() != null && plan.rows() instanceof PlanNode.Project project
                         ? project.input()
                         : plan.rows();
+        int runSlot = planning.tables().assignRunSlot(firstUseIndex, planning.references()::allocateSlot);
         Expression values = new Expression(
                         plan.columns().getFirst().type(),
                         true,
@@ -140,7 +142,7 @@ public final class Subqueries {
                         Coercibility.ofPassedValue(
                                 plan.outputs().subList(0, 1),
                                 plan.columns().getFirst().type()),
-                        new ValueCollector(rows, scope.getSlot(), maxRowCount, constant))
+                        new ValueCollector(rows, scope.getSlot(), runSlot, maxRowCount, constant))
                 .cacheIfConstant();
         planned = new Planned(plan, references, isVolatile, values);
         plannedQueries.put(query, planned);
@@ -224,8 +226,9 @@ public final class Subqueries {
         if (lookup == null) {
             return whole;
         }
-        Expression matches =
-                values.markVolatile().withEvaluator(new ValueCollector(lookup.rows(), scope.getSlot(), 1, false));
+        Expression matches = values.markVolatile()
+                .withEvaluator(
+                        new ValueCollector(lookup.rows(), scope.getSlot(), Evaluator.ColumnValue.NO_SLOT, 1, false));
         Expression single = membership.apply(readRowFromSlot(matches, rowSlot));
         return whole.withEvaluator((row, context) -> lookup.evaluateMembership(
                 operand.evaluate(row, context), single, whole, row, (ExecutionContext) context));
@@ -281,12 +284,20 @@ public final class Subqueries {
                 (row, context) -> reducer.apply((List<?>) requireNonNull(values.evaluate(row, context)), context));
     }
 
-    /** Runs a subquery for the row on which it is evaluated. Only {@code isRetained} values keep their memory. */
-    private record ValueCollector(PlanNode rows, int slot, long maxRowCount, boolean isRetained) implements Evaluator {
+    /**
+     * Runs a subquery for the row on which it is evaluated. Only {@code isRetained} values keep their memory.
+     *
+     * @param runSlot the {@link DerivedRead#runSlot} of its derived tables, or -1
+     */
+    private record ValueCollector(PlanNode rows, int slot, int runSlot, long maxRowCount, boolean isRetained)
+            implements Evaluator {
         @Override
         public Object evaluate(@Nullable Object[] outerRow, EvaluationContext evaluation) {
             ExecutionContext context = (ExecutionContext) evaluation;
             context.setOuterRow(slot, outerRow);
+            if (runSlot != Evaluator.ColumnValue.NO_SLOT) {
+                context.setOuterRow(runSlot, outerRow);
+            }
             if (isRetained) {
                 context.recordCachedRead(rows);
             }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.quorate.base.ErrorCode;
 import io.quorate.base.SqlException;
 import io.quorate.language.expression.Binding;
+import io.quorate.language.expression.Evaluator;
 import io.quorate.language.runtime.SqlLimits;
 import io.quorate.language.syntax.Statement;
 import io.quorate.language.syntax.TableReference;
@@ -17,6 +18,7 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
 /** Collects the user tables of a statement while it is planned. */
@@ -26,6 +28,7 @@ public final class TableUses {
     private final IdentityHashMap<TableSource.Named, TableUse> usesBySource = new IdentityHashMap<>(2);
     private final List<TableUse> uses = new ArrayList<>();
     private final BitSet usesInDerivedTables = new BitSet();
+    private final List<DerivedRead> derivedReads = new ArrayList<>(0);
     private final Map<Long, Long> rowCountsByTableId = new HashMap<>();
     private int nestedTableCount;
 
@@ -78,8 +81,46 @@ public final class TableUses {
     }
 
     /** Records that the uses from {@code firstIndex} on belong to a derived table. */
-    void markDerived(int firstIndex) {
+    void markDerived(int firstIndex, String queryName, boolean isMaterialized, boolean isCorrelated) {
         usesInDerivedTables.set(firstIndex, uses.size());
+        // A nested table is computed with this one, unless other references can share it.
+        derivedReads.removeIf(nested ->
+                nested.firstUseIndex() >= firstIndex && (nested.queryName().isEmpty() || !nested.isMaterialized()));
+        derivedReads.add(new DerivedRead(
+                firstIndex, uses.size(), queryName, isMaterialized, isCorrelated, Evaluator.ColumnValue.NO_SLOT));
+    }
+
+    /**
+     * Assigns a {@link DerivedRead#runSlot} to the derived tables of a subquery, whose uses start at {@code firstIndex}.
+     * Returns it, or -1 if there are none.
+     */
+    int assignRunSlot(int firstIndex, IntSupplier slotAllocator) {
+        int slot = Evaluator.ColumnValue.NO_SLOT;
+        // Those of the subquery are the last ones.
+        for (int index = derivedReads.size() - 1;
+                index >= 0 && derivedReads.get(index).firstUseIndex() >= firstIndex;
+                index--) {
+            if (derivedReads.get(index).runSlot() == Evaluator.ColumnValue.NO_SLOT) {
+                slot = slot == Evaluator.ColumnValue.NO_SLOT ? slotAllocator.getAsInt() : slot;
+                derivedReads.set(index, derivedReads.get(index).withRunSlot(slot));
+            }
+        }
+        return slot;
+    }
+
+    /** Returns the derived tables that read the table of {@code target}. */
+    public List<DerivedRead> listDerivedReads(TableUse target) {
+        return derivedReads.stream()
+                .filter(read -> uses.subList(read.firstUseIndex(), read.endUseIndex()).stream()
+                        .anyMatch(use -> use.getTableId() == target.getTableId()))
+                .toList();
+    }
+
+    /** Returns whether a use from {@code firstIndex} on locks its rows at every isolation level. */
+    boolean hasLockingUse(int firstIndex) {
+        return uses.subList(firstIndex, uses.size()).stream()
+                .map(use -> use.reference().mode())
+                .anyMatch(mode -> mode == TableReference.Mode.SHARED || mode == TableReference.Mode.EXCLUSIVE);
     }
 
     /**

@@ -24,12 +24,8 @@ public final class UpdatePlan implements WritePlan {
     private final boolean ignore;
     private final ForeignKeyPlan foreignKeys;
 
-    // Either can read the target only through a derived table or a WITH query.
-    private final boolean assignmentsReadTarget;
-    private final boolean selectionReadsTarget;
-
-    /** The slot in which a subquery stores the row that it runs for. */
-    private final int rowSlot;
+    /** Null unless the assignments read the target, which they can only through a derived table or a WITH query. */
+    private final @Nullable WriteDeferral deferral;
 
     public UpdatePlan(Statement.Update statement, PlanningContext planning) {
         target = planning.useTable(statement.table());
@@ -42,10 +38,9 @@ public final class UpdatePlan implements WritePlan {
         ColumnAssignment.checkTargets(table, assignments);
         ignore = statement.ignore();
         planning.tables().checkReadsOfTarget(target, 0);
-        assignmentsReadTarget = planning.tables().checkReadsOfTarget(target, selectionUseCount);
-        selectionReadsTarget = planning.tables().listUses().subList(0, selectionUseCount).stream()
-                .anyMatch(use -> use.index() != target.index() && use.getTableId() == target.getTableId());
-        rowSlot = scope.getSlot();
+        deferral = planning.tables().checkReadsOfTarget(target, selectionUseCount)
+                ? new WriteDeferral(planning.tables().listDerivedReads(target), selectionUseCount)
+                : null;
         foreignKeys = new ForeignKeyPlan(target, new ForeignKeyPlan.Writes(false, false, assignments), planning);
     }
 
@@ -59,8 +54,9 @@ public final class UpdatePlan implements WritePlan {
         TableWrites writes = context.getWrites(target);
         RowEditor editor = new RowEditor(writes, foreignKeys, context, ignore);
         List<LockedRow> rows = selector.lockRows(writes, context);
-        if (assignmentsReadTarget) {
-            return createResult(rows.size(), updateWithDeferredWrites(rows, writes, editor, context), context);
+        if (deferral != null) {
+            return createResult(
+                    rows.size(), updateWithDeferredWrites(rows, writes, editor, deferral, context), context);
         }
         int changedCount = 0;
         for (LockedRow row : rows) {
@@ -71,25 +67,26 @@ public final class UpdatePlan implements WritePlan {
         return createResult(rows.size(), changedCount, context);
     }
 
-    /**
-     * MySQL materializes a derived table of the target once, for all references, when a subquery first runs. From then on,
-     * no row is written until all have their values. Returns the number of changed rows.
-     */
+    /** Once {@code deferral} requires it, no row is written until all have their values. Returns the number of changed rows. */
     private int updateWithDeferredWrites(
-            List<LockedRow> rows, TableWrites writes, RowEditor writer, ExecutionContext context) {
+            List<LockedRow> rows,
+            TableWrites writes,
+            RowEditor writer,
+            WriteDeferral deferral,
+            ExecutionContext context) {
         // Each editor counts the rows for its error messages.
         RowEditor assigner = new RowEditor(writes, foreignKeys, context, ignore);
         Queue<@Nullable Object[]> assignedRows = new ArrayDeque<>();
-        boolean defersWrites = selectionReadsTarget;
+        boolean defersWrites = false;
         int changedCount = 0;
         int writtenCount = 0;
-        context.setOuterRow(rowSlot, new Object[0]);
+        deferral.resetSlots(context);
         for (LockedRow row : rows) {
             @Nullable Object[] values = row.getValues().clone();
             assigner.assignColumns(values, assignments);
             assigner.finishRow();
             assignedRows.add(values);
-            defersWrites |= context.getOuterRow(rowSlot) == values;
+            defersWrites = defersWrites || deferral.isRequired(context);
             if (defersWrites) {
                 context.getMemory().addBytes(estimateAssignedBytes(values));
             }

@@ -1,0 +1,20 @@
+package io.quorate.sql.plan;
+
+/**
+ * A derived table, or one reference to a WITH query, by the range of its {@link TableUse} indexes.
+ *
+ * @param queryName the name of the WITH query, or empty
+ * @param isMaterialized whether MySQL never merges it into the enclosing query
+ * @param runSlot the slot in which the innermost enclosing subquery stores its outer row when it runs, or -1 outside one
+ */
+public record DerivedRead(
+        int firstUseIndex,
+        int endUseIndex,
+        String queryName,
+        boolean isMaterialized,
+        boolean isCorrelated,
+        int runSlot) {
+    DerivedRead withRunSlot(int slot) {
+        return new DerivedRead(firstUseIndex, endUseIndex, queryName, isMaterialized, isCorrelated, slot);
+    }
+}

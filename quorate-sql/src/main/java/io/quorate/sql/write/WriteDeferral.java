@@ -1,0 +1,57 @@
+package io.quorate.sql.write;
+
+import io.quorate.sql.plan.DerivedRead;
+import io.quorate.sql.plan.ExecutionContext;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides from which row on an UPDATE defers its writes, so that derived tables of its target do not see them.
+ *
+ * <p>MySQL materializes each derived table when its subquery first runs, and a WITH query once for all references. Here
+ * they can read later, so the writes are deferred once all are open, or once a WITH query with another reference is.
+ */
+final class WriteDeferral {
+    /** Remains in the slot of a subquery until that runs. */
+    private static final @Nullable Object[] NOT_RUN = new Object[0];
+
+    private final int selectionUseCount;
+    private final List<DerivedRead> assignmentReads;
+
+    /** The references to each WITH query that has several, of which one is in an assignment. */
+    private final List<DerivedRead> sharedReads;
+
+    /** {@code reads} are those of the target. The first {@code selectionUseCount} table uses precede the assignments. */
+    WriteDeferral(List<DerivedRead> reads, int selectionUseCount) {
+        this.selectionUseCount = selectionUseCount;
+        assignmentReads = reads.stream().filter(this::isInAssignment).toList();
+        Map<String, List<DerivedRead>> readsByQueryName = reads.stream()
+                .filter(read -> !read.queryName().isEmpty())
+                .collect(Collectors.groupingBy(DerivedRead::queryName));
+        sharedReads = readsByQueryName.values().stream()
+                .filter(references ->
+                        references.size() > 1 && references.stream().anyMatch(this::isInAssignment))
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    /** Call it before the first row's assignments. */
+    void resetSlots(ExecutionContext context) {
+        assignmentReads.forEach(read -> context.setOuterRow(read.runSlot(), NOT_RUN));
+    }
+
+    boolean isRequired(ExecutionContext context) {
+        return sharedReads.stream().anyMatch(read -> isOpen(read, context))
+                || assignmentReads.stream().allMatch(read -> !read.isCorrelated() && isOpen(read, context));
+    }
+
+    private boolean isOpen(DerivedRead read, ExecutionContext context) {
+        return !isInAssignment(read) || context.getOuterRow(read.runSlot()) != NOT_RUN;
+    }
+
+    private boolean isInAssignment(DerivedRead read) {
+        return read.firstUseIndex() >= selectionUseCount;
+    }
+}
