@@ -35,6 +35,11 @@ final class BytewiseKeys extends CollationKeys {
     }
 
     @Override
+    public long countWeights(byte[] string) {
+        return string.length;
+    }
+
+    @Override
     public int skipKey(byte[] key, int offset, int mask) {
         int position = offset;
         while (((key[position] ^ mask) & 0xFF) != TERMINATOR) {

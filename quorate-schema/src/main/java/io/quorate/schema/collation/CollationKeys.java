@@ -57,6 +57,9 @@ public abstract sealed class CollationKeys permits BytewiseKeys, WeightedKeys {
     public abstract void appendTruncatedKey(
             byte[] string, int offset, int length, int maxWeightCount, ByteWriter output);
 
+    /** Returns the number of weights of {@code string}, with those of trailing spaces. It allocates nothing. */
+    public abstract long countWeights(byte[] string);
+
     /** Returns the offset just after the key that starts at {@code offset}, whose bytes are XORed with {@code mask}. */
     public abstract int skipKey(byte[] key, int offset, int mask);
 
@@ -69,6 +72,11 @@ public abstract sealed class CollationKeys permits BytewiseKeys, WeightedKeys {
     /** Returns whether the strings are equal, with trailing spaces significant even under PAD SPACE. */
     public final boolean isEqualWithoutPadding(byte[] left, byte[] right) {
         return compare(appendPeriod(left), appendPeriod(right)) == 0;
+    }
+
+    /** Returns a key that two strings share exactly if {@link #isEqualWithoutPadding}. It has a byte or more for each weight. */
+    public final byte[] getKeyWithoutPadding(byte[] string) {
+        return getKey(appendPeriod(string));
     }
 
     private static byte[] appendPeriod(byte[] string) {

@@ -127,9 +127,7 @@ final class WeightedKeys extends CollationKeys {
         int pendingSpaceCount = 0;
         int position = start;
         while (position < end && weightCount < maxWeightCount) {
-
-            int decoded = Utf8.decodeCodePoint(string, position, end);
-            int codePoint = decoded == Utf8.MALFORMED ? '?' : decoded;
+            int codePoint = decodeCodePoint(string, position, end);
             position += Utf8.getEncodedLength(codePoint);
             int code = codePoint < TWO_BYTE_LIMIT && pendingSpaceCount == 0 ? characterCodes[codePoint] : 0;
             if (code != 0) {
@@ -156,6 +154,25 @@ final class WeightedKeys extends CollationKeys {
             output.writeByte(weight < padWeight ? terminator - 1 : terminator + 1);
         }
         appendCode(findCode(weight), output);
+    }
+
+    @Override
+    public long countWeights(byte[] string) {
+        long weightCount = 0;
+        int position = 0;
+        while (position < string.length) {
+            int codePoint = decodeCodePoint(string, position, string.length);
+            position += Utf8.getEncodedLength(codePoint);
+            weightCount += codePoint < TWO_BYTE_LIMIT && characterCodes[codePoint] != 0
+                    ? 1
+                    : table.getWeightCount(table.findRun(codePoint));
+        }
+        return weightCount;
+    }
+
+    private static int decodeCodePoint(byte[] string, int position, int end) {
+        int decoded = Utf8.decodeCodePoint(string, position, end);
+        return decoded == Utf8.MALFORMED ? '?' : decoded;
     }
 
     @Override

@@ -1,11 +1,10 @@
 package io.quorate.schema.value;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static io.quorate.schema.value.LabelFinder.NOT_FOUND;
 
 import io.quorate.base.SqlException;
 import io.quorate.schema.ColumnType;
 import io.quorate.schema.TypeKind;
-import io.quorate.schema.collation.CollationKeys;
 import java.math.BigInteger;
 import java.time.ZoneId;
 import java.util.Arrays;
@@ -16,7 +15,6 @@ final class LabelCoercion {
     private static final Pattern NUMBER = Pattern.compile("\\s*+[-+]?\\d++");
     private static final int MAX_ENUM_NUMBER_LENGTH = 5;
     private static final int MAX_SET_NUMBER_LENGTH = 21;
-    private static final int NOT_FOUND = -1;
 
     private LabelCoercion() {}
 
@@ -42,7 +40,7 @@ final class LabelCoercion {
         long index;
         if (source instanceof Text text) {
             Text label = text.stripTrailingSpaces();
-            int position = findLabel(label, type);
+            int position = new LabelFinder(type).findPosition(label);
             index = position == NOT_FOUND ? parseNumber(label, MAX_ENUM_NUMBER_LENGTH) : position + 1;
         } else {
             index = (long) ((Number) source).doubleValue();
@@ -58,11 +56,12 @@ final class LabelCoercion {
 
     private static long parseSet(Text text, ColumnType type, CoercionErrors errors) {
         byte[] list = text.stripTrailingSpaces().bytes();
+        LabelFinder finder = new LabelFinder(type);
         long bits = 0;
         boolean hasUnknownMember = false;
         for (int start = 0, end = 0; list.length > 0 && end <= list.length; end++) {
             if (end == list.length || list[end] == ',') {
-                int position = findLabel(new Text(Arrays.copyOfRange(list, start, end)), type);
+                int position = finder.findPosition(new Text(Arrays.copyOfRange(list, start, end)));
                 hasUnknownMember |= position == NOT_FOUND;
                 bits |= position == NOT_FOUND ? 0 : 1L << position;
                 start = end + 1;
@@ -91,25 +90,6 @@ final class LabelCoercion {
 
     private static long getAllBits(ColumnType type) {
         return (1L << type.enumValues().size()) - 1;
-    }
-
-    /** Returns the zero-based position of the label that equals {@code text} in the collation of {@code type}. */
-    private static int findLabel(Text text, ColumnType type) {
-        String label = text.toString();
-        if (!label.codePoints().allMatch(type.collation().getCharacterSet()::containsCodePoint)) {
-            return NOT_FOUND;
-        }
-        int position = type.enumValues().indexOf(label);
-        if (position < 0 && !Text.of(label).equals(text)) {
-            throw SqlException.unsupported("malformed text as a value of " + type.kind());
-        }
-        CollationKeys collation = CollationKeys.of(type.collation());
-        for (int i = 0; position < 0 && i < type.enumValues().size(); i++) {
-            if (collation.isEqualWithoutPadding(type.enumValues().get(i).getBytes(UTF_8), text.bytes())) {
-                position = i;
-            }
-        }
-        return position;
     }
 
     /** Returns a negative number unless {@code text} spells one that fits a {@code long}. */
