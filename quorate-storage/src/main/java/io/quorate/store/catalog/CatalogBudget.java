@@ -8,11 +8,11 @@ import io.quorate.base.SqlException;
 import io.quorate.schema.Column;
 import io.quorate.schema.DefinitionCodec;
 import io.quorate.schema.TableDefinition;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /**
  * Limits the heap for table definitions, which every node needs in order to start. The primary checks it before it logs a
@@ -49,15 +49,35 @@ public final class CatalogBudget {
     /** Throws error 1041 unless {@code tables} fit beside the catalog and the targets of its running migrations. */
     public void checkCreation(Catalog catalog, List<TableDefinition> migrationTargets, List<TableDefinition> tables) {
         tables.forEach(this::checkTable);
-        checkTotal(catalog, Stream.concat(migrationTargets.stream(), tables.stream()));
+        List<TableDefinition> definitions = listDefinitions(catalog, migrationTargets);
+        definitions.addAll(tables);
+        checkTotal(measureTotal(definitions));
     }
 
-    /** Like {@link #checkCreation}. A group that is above the limits can still make a table smaller. */
+    /**
+     * Like {@link #checkCreation}, but a group that is above the limits can still make a change that needs no more memory.
+     * A smaller {@code target} does need more if {@code source} shares its columns with another table.
+     */
     public void checkChange(
             Catalog catalog, List<TableDefinition> migrationTargets, TableDefinition source, TableDefinition target) {
         if (sizes.get(target).getTotalBytes() > sizes.get(source).getTotalBytes()) {
-            checkCreation(catalog, migrationTargets, List.of(target));
+            checkTable(target);
         }
+        List<TableDefinition> definitions = listDefinitions(catalog, migrationTargets);
+        definitions.add(target);
+        long peakBytes = measureTotal(definitions);
+        if (peakBytes > maxCatalogBytes) {
+            definitions.remove(source);
+            if (measureTotal(definitions) > measureTotal(listDefinitions(catalog, migrationTargets))) {
+                checkTotal(peakBytes);
+            }
+        }
+    }
+
+    private static List<TableDefinition> listDefinitions(Catalog catalog, List<TableDefinition> migrationTargets) {
+        List<TableDefinition> definitions = new ArrayList<>(catalog.listTables());
+        definitions.addAll(migrationTargets);
+        return definitions;
     }
 
     private void checkTable(TableDefinition table) {
@@ -70,14 +90,17 @@ public final class CatalogBudget {
         }
     }
 
-    private void checkTotal(Catalog catalog, Stream<TableDefinition> addedTables) {
+    private long measureTotal(List<TableDefinition> definitions) {
         Set<List<Column>> countedColumns = Collections.newSetFromMap(new IdentityHashMap<>());
         long byteCount = 0;
-        for (TableDefinition table :
-                Stream.concat(catalog.listTables().stream(), addedTables).toList()) {
+        for (TableDefinition table : definitions) {
             Size size = sizes.get(table);
             byteCount += countedColumns.add(size.sharedColumns()) ? size.getTotalBytes() : size.otherBytes();
         }
+        return byteCount;
+    }
+
+    private void checkTotal(long byteCount) {
         if (byteCount > maxCatalogBytes) {
             throw new SqlException(
                     ErrorCode.OUT_OF_RESOURCES,

@@ -48,6 +48,19 @@ class CatalogBudgetTest {
     }
 
     @Test
+    void refusesAReductionThatEndsTheSharingOfColumnsBeyondTheLimit() {
+        IntFunction<TableDefinition> tableFactory = id -> createTable(id, "column" + Math.max(id, 1), 1000);
+        Catalog fullCatalog = createCatalog(100, tableFactory);
+        TableDefinition source = fullCatalog.getTable("shop", "t0");
+
+        for (TableDefinition target : List.of(createTable(0, "column1", 999), createTable(0, "column0", 1000))) {
+            assertThatThrownBy(() -> budget.checkChange(fullCatalog, List.of(), source, target))
+                    .hasMessageContaining("The table definitions of the group need too much memory");
+            budget.checkChange(createCatalog(10, tableFactory), List.of(), source, target);
+        }
+    }
+
+    @Test
     void refusesOneLargeDefinition() {
         TableDefinition table = createTable(0, "x".repeat(2000), 1000);
 
