@@ -1,6 +1,7 @@
 package io.quorate.migration;
 
 import io.quorate.schema.TableDefinition;
+import java.util.AbstractList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -55,14 +56,34 @@ public final class Migrations {
                 .toList();
     }
 
-    /** Returns {@link #listQueue} and the completed changes that have overtaken its head, in submission order. */
+    /**
+     * Returns {@link #listQueue} and the completed changes that have overtaken its head, in submission order. The latter
+     * can be summaries.
+     */
     public List<Migration> listQueueWithOvertakingChanges(long tableId) {
         return all.stream()
                 .filter(migration -> migration.spec().tableId() == tableId)
                 .dropWhile(Migration::isFinished)
                 .filter(migration -> !(migration.stage() instanceof Stage.RolledBack))
-                .flatMap(summary -> findById(summary.getId()).stream())
                 .toList();
+    }
+
+    /** Returns a view that reads the whole statement of an abbreviated summary at each access, and retains none. */
+    public List<MigrationSpec> listSpecs(List<Migration> summaries) {
+        return new AbstractList<>() {
+            @Override
+            public MigrationSpec get(int index) {
+                Migration summary = summaries.get(index);
+                return summary.hasLongStatement()
+                        ? findById(summary.getId()).orElse(summary).spec()
+                        : summary.spec();
+            }
+
+            @Override
+            public int size() {
+                return summaries.size();
+            }
+        };
     }
 
     /** Returns the layouts that the running migrations build. */

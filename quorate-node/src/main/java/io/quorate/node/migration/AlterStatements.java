@@ -104,16 +104,20 @@ final class AlterStatements {
                                     other.zone().getId().equals("Z") ? "+00:00" : other.zone(),
                                     other.defaultDatabase()));
         }
+        if (identical.isEmpty()) {
+            return Optional.empty();
+        }
         List<Migration> queue = current.listQueueWithOvertakingChanges(table.id());
         // An overtaking change amends the source of the running plan, so only the first one's plan has the original.
         TableDefinition layout = queue.stream()
                 .filter(Migration::isFinished)
+                .flatMap(summary -> current.findById(summary.getId()).stream())
                 .findFirst()
                 .or(() -> queue.stream().findFirst())
                 .flatMap(Migration::findPlan)
                 .map(MigrationPlan::source)
                 .orElse(table);
-        List<MigrationSpec> specs = queue.stream().map(Migration::spec).toList();
+        List<MigrationSpec> specs = current.listSpecs(queue);
         return identical.stream()
                 .filter(migration -> !StatementEquivalence.isUndoneLater(layout, specs, queue.indexOf(migration)))
                 .findFirst();
