@@ -17,6 +17,6 @@
 
 A model that tested the operator's tools then lost 20 of 20 rows by the manual's rule (`operator/recovery-from-deposed-primary`). `group recover` now refuses a source
 beside a running node of a later epoch. Within one epoch it only names the longer log, because a lag of one internal entry would otherwise refuse a documented command.
-Beside a node of 0.3.0, which reports no such epoch, only indexes are compared.
+Beside a node of 0.3.0, which reports no such epoch, only indexes were compared, which was [a new bug](bug-mixed-status-advises-deposed-primary.md).
 
 **Tests.** `GroupRecoveryIT.refusesDeposedPrimaryBesideSurvivorOfLaterEpoch`. `GroupReportTest`, the four `advisesRecoveryFrom...` cases with a `DataState`. `advisesNoEmptyNodesIfEveryMemberIsStale` also excludes the new wording.

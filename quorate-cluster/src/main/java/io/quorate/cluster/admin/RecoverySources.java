@@ -21,12 +21,27 @@ public final class RecoverySources {
                 .mapToLong(RecoverySources::getCommittedIndex)
                 .max()
                 .orElse(0);
-        // The epoch of a node of release 0.3.0 may be one of which it has no entry.
-        boolean areEpochsKnown = copies.stream().allMatch(status -> status.dataState() != null);
-        return copies.stream()
+        List<NodeStatus> candidates = copies.stream()
                 .filter(status -> getLastIndex(status) >= committedIndex)
-                .max(Comparator.<NodeStatus>comparingLong(status -> areEpochsKnown ? getLastEpoch(status) : 0)
-                        .thenComparingLong(RecoverySources::getLastIndex));
+                .toList();
+        return candidates.stream()
+                .filter(status -> candidates.stream().noneMatch(other -> hasLaterEpoch(other, status)))
+                .max(Comparator.comparingLong(RecoverySources::getLastIndex));
+    }
+
+    /** Describes why {@link #findBestSource} is only an estimate for {@code statuses}, if it is. */
+    public static Optional<String> describeInexactComparison(List<NodeStatus> statuses) {
+        List<NodeStatus> copies =
+                statuses.stream().filter(RecoverySources::hasCompleteCopy).toList();
+        List<String> ids = copies.stream()
+                .filter(status -> status.dataState() == null)
+                .map(NodeStatus::id)
+                .toList();
+        return copies.size() < 2 || ids.isEmpty()
+                ? Optional.empty()
+                : Optional.of(
+                        "nodes=%s run an earlier release, so the node with the most data is an estimate until you start this release on them"
+                                .formatted(ids));
     }
 
     /** Returns a node of {@code statuses} that has the generation of {@code source}, and entries that it lacks. */
@@ -60,9 +75,13 @@ public final class RecoverySources {
         return status.appliedIndex() == 0 && status.commitIndex() > 0;
     }
 
-    /** Returns whether {@code node} is known to hold entries of a later primary than {@code source} does. */
+    /**
+     * Returns whether {@code node} holds entries of a later primary than {@code source} does. A node of release 0.3.0 may
+     * have no entry of the epoch that it reports, so that epoch counts only with a higher commit index.
+     */
     public static boolean hasLaterEpoch(NodeStatus node, NodeStatus source) {
-        return node.dataState() != null && source.dataState() != null && getLastEpoch(node) > getLastEpoch(source);
+        return getLastEpoch(node) > getLastEpoch(source)
+                && (node.dataState() != null || getCommittedIndex(node) > getCommittedIndex(source));
     }
 
     private static long getLastEpoch(NodeStatus status) {

@@ -197,7 +197,10 @@ final class ProblemFinder {
     }
 
     private String formatRecoveryCommand(NodeStatus source) {
-        return "'quorate group recover %s --from %s --accept-data-loss'".formatted(view.name(), source.id());
+        return "'quorate group recover %s --from %s --accept-data-loss'".formatted(view.name(), source.id())
+                + RecoverySources.describeInexactComparison(view.listStatuses())
+                        .map(" (%s)"::formatted)
+                        .orElse("");
     }
 
     /**

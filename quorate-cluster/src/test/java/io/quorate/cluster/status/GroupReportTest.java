@@ -69,6 +69,21 @@ class GroupReportTest {
     }
 
     @Test
+    void advisesRecoveryFromLaterEpochBesideNodeWithoutDataState() {
+        group.setAppliedIndex(44, 5);
+        for (DataState deposedState : new DataState[] {new DataState(1, 0, false), null}) {
+            group.setLog(1, 117, deposedState, 4).setLog(2, 44, null, 5);
+            assertThat(adviseForSurvivors4And5()).contains("--from n5", "n5] run an earlier release");
+        }
+
+        group.setAppliedIndex(10, 5).setLog(1, 117, null, 4).setLog(2, 44, new DataState(2, 0, false), 5);
+        assertThat(adviseForSurvivors4And5()).contains("--from n5", "nodes=[n4] run an earlier release");
+
+        group.setLog(1, 117, new DataState(1, 0, false), 4);
+        assertThat(adviseForSurvivors4And5()).contains("--from n5").doesNotContain("earlier release");
+    }
+
+    @Test
     void advisesRecoveryFromStaleNodeWithMostDataUnlessItAwaitsSnapshot() {
         group.setLog(1, 20, new DataState(1, 0, false), 4)
                 .setLog(1, 150, new DataState(1, 0, false), 5)
