@@ -76,7 +76,7 @@ public record GenerationChoice(
         List<GenerationId> newestIds =
                 namedIds.stream().filter(id -> id.number() == highestNumber).toList();
         if (newestIds.size() == 1 || newestIds.stream().anyMatch(id -> id.equals(group.generation()))) {
-            return followNamedGeneration(group, newestIds.getFirst(), visible);
+            return followNamedGeneration(group, newestIds.getFirst(), visible, reports);
         }
         List<Holders> candidates = visible.stream()
                 .filter(holders -> visible.stream().noneMatch(other -> other.replacesGeneration(holders)))
@@ -97,6 +97,16 @@ public record GenerationChoice(
                 .toList();
     }
 
+    /** Returns the sorted ids of the nodes whose cluster files name {@code generation}. */
+    public static List<String> listNodesNamingGeneration(
+            GenerationId generation, Collection<GenerationReport> reports) {
+        return reports.stream()
+                .filter(report -> generation.equals(report.namedGeneration()))
+                .map(GenerationReport::nodeId)
+                .sorted()
+                .toList();
+    }
+
     /** Returns the message for {@code generations}, of which no cluster file with {@code highestNumber} singles out one. */
     public static String describeConflict(GroupConfig group, String generations, long highestNumber) {
         return ("group %s has several generations, and the cluster file does not decide between them: %s; "
@@ -105,14 +115,18 @@ public record GenerationChoice(
     }
 
     private static GenerationChoice followNamedGeneration(
-            GroupConfig group, GenerationId named, List<Holders> visible) {
+            GroupConfig group, GenerationId named, List<Holders> visible, Collection<GenerationReport> reports) {
         boolean isMissing = !visible.isEmpty()
                 && visible.stream().noneMatch(holders -> holders.groupId().equals(named.groupId()));
         String problem =
                 ("the cluster file%s names generation=%s of group %s, but the reachable data is %s; start the nodes "
                                 + "of that generation, copy the current cluster file to this host, or run 'quorate group recover'")
                         .formatted(named.equals(group.generation()) ? "" : " of a node", named, group.name(), visible);
-        return new GenerationChoice(named.groupId(), named, isMissing ? problem : null);
+        String origin = named.equals(group.generation())
+                ? ""
+                : "; if that generation is wrong, correct the file of nodes="
+                        + listNodesNamingGeneration(named, reports);
+        return new GenerationChoice(named.groupId(), named, isMissing ? problem + origin : null);
     }
 
     /** Returns whether a node that reports {@code reportedGroupId} holds data that must not be used. */

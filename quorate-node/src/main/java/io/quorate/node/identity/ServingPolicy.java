@@ -8,9 +8,11 @@ import io.quorate.cluster.GroupConfig;
 import io.quorate.cluster.admin.GenerationChoice;
 import io.quorate.cluster.admin.GenerationReport;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether a node may serve its data, from its cluster file and the other nodes' statuses. No I/O; not thread-safe. */
@@ -20,8 +22,22 @@ final class ServingPolicy {
             @Nullable GenerationId namedGeneration,
             @Nullable String refusal) {}
 
-    /** A node's last report outlives the node, so that an outage of another generation never ends a refusal. */
+    /** Several seconds, so that one status request that times out does not end a refusal. */
+    private static final int MAX_MISSED_POLL_COUNT = 10;
+
+    /**
+     * A node's last report outlives the node, so that an outage of another generation never ends a refusal. See {@link
+     * #isExpired} for the exception.
+     */
     private final Map<String, GenerationReport> reports = new HashMap<>();
+
+    /** The number of the last poll that each other node answered. */
+    private final Map<String, Long> lastAnsweredPolls = new HashMap<>();
+
+    /** Every group id whose data another node has reported. */
+    private final Set<String> reportedGroupIds = new HashSet<>();
+
+    private long pollCount;
 
     /** The last known primary of each generation of another node. */
     private final Map<GenerationId, String> primaryIds = new HashMap<>();
@@ -52,7 +68,14 @@ final class ServingPolicy {
 
     /** @param answers of the other nodes of the group that have just answered */
     void recordAnswers(GroupConfig group, List<GenerationReport> answers) {
-        answers.forEach(answer -> reports.put(answer.nodeId(), answer));
+        pollCount++;
+        for (GenerationReport answer : answers) {
+            reports.put(answer.nodeId(), answer);
+            lastAnsweredPolls.put(answer.nodeId(), pollCount);
+            if (answer.groupId() != null) {
+                reportedGroupIds.add(answer.groupId());
+            }
+        }
         long answerCount = group.nodes().stream()
                 .filter(node ->
                         answers.stream().anyMatch(answer -> answer.nodeId().equals(node.id())))
@@ -69,9 +92,23 @@ final class ServingPolicy {
             // The operator has recovered the group from this node.
             awaitingMajority = false;
         }
+        reports.values().removeIf(report -> isExpired(report, own));
         GenerationChoice choice = GenerationChoice.select(group, reports.values());
         String refusal = identity.hasMoved() ? describeMove(identity, own) : findRefusal(group, own, choice);
         return new Decision(choice.namedGeneration(), refusal);
+    }
+
+    /**
+     * Returns whether {@code report} is of an unreachable node with the data of {@code own}, whose cluster file names a
+     * generation that no node was seen to hold. Such a file may be wrong, and is no evidence of a recovery.
+     */
+    private boolean isExpired(GenerationReport report, GenerationReport own) {
+        GenerationId named = report.namedGeneration();
+        return named != null
+                && own.groupId() != null
+                && own.groupId().equals(report.groupId())
+                && !reportedGroupIds.contains(named.groupId())
+                && pollCount - lastAnsweredPolls.getOrDefault(report.nodeId(), pollCount) > MAX_MISSED_POLL_COUNT;
     }
 
     private @Nullable String findRefusal(GroupConfig group, GenerationReport own, GenerationChoice choice) {
@@ -79,7 +116,9 @@ final class ServingPolicy {
             return null;
         }
         if (choice.excludesGroupId(own.groupId())) {
-            return choice.groupId() == null ? choice.problem() : describeReplacement(own, choice);
+            return choice.groupId() == null
+                    ? choice.problem()
+                    : describeReplacement(own, choice) + describeOrigin(group, choice);
         }
         GenerationId named = choice.namedGeneration();
         if (named != null) {
@@ -105,6 +144,15 @@ final class ServingPolicy {
         return ("the group was recovered or restored without node %s: it holds group_id=%s, expected group_id=%s; copy the "
                         + "current cluster file to its host, and if that generation has a primary, stop the node, move its data directory away and start it")
                 .formatted(own.nodeId(), own.groupId(), choice.groupId());
+    }
+
+    /** Names the nodes whose reports have decided {@code choice}, unless this node's own file has. */
+    private String describeOrigin(GroupConfig group, GenerationChoice choice) {
+        GenerationId named = choice.namedGeneration();
+        return named == null || named.equals(group.generation())
+                ? ""
+                : "; if generation=%s in the cluster file of nodes=%s is wrong, correct it and run those nodes"
+                        .formatted(named, GenerationChoice.listNodesNamingGeneration(named, reports.values()));
     }
 
     private static String describeSoleMember(GroupConfig group, GenerationReport own) {

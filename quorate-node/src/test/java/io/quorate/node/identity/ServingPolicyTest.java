@@ -46,6 +46,37 @@ class ServingPolicyTest {
     }
 
     @Test
+    void forgetsGenerationWithoutDataOnceItsMemberIsUnreachable() {
+        GenerationReport member = createReport("n2", OWN_ID, createId(2, OTHER_ID));
+        assertThat(findRefusal(member)).isNotNull();
+        assertThat(findRefusal()).isNotNull();
+        assertThat(findRefusalAfterManyPolls(member)).isNotNull();
+
+        assertThat(findRefusalAfterManyPolls()).isNull();
+    }
+
+    @Test
+    void remembersGenerationWhoseDataWasReported() {
+        findRefusal(createReport("n2", OWN_ID, createId(2, OTHER_ID)), createReport("n3", OTHER_ID, null));
+
+        assertThat(findRefusalAfterManyPolls()).contains("without node n1", "the cluster file of nodes=[n2]");
+    }
+
+    @Test
+    void remembersGenerationOfUnreachableEmptyNode() {
+        findRefusal(createReport("n2", null, createId(2, OTHER_ID)));
+
+        assertThat(findRefusalAfterManyPolls()).contains("without node n1", "the cluster file of nodes=[n2]");
+    }
+
+    private String findRefusalAfterManyPolls(GenerationReport... answers) {
+        for (int i = 0; i < 100; i++) {
+            findRefusal(answers);
+        }
+        return findRefusal(answers);
+    }
+
+    @Test
     void servesRecoveryBeforeAnyFileNamesIt() {
         identity.setReportedGeneration(createId(4, OTHER_ID));
         groupId = 0xC1;
