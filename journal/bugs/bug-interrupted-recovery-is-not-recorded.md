@@ -6,7 +6,7 @@
 
 **Cause.** Only the command wrote the generation. Without it, the new counter existed in one process's memory.
 
-**Fix.** Repeating the command writes the file, as long as the source is the only voter. The source also keeps the generation in its data directory until its cluster file names it.
+**Fix.** Repeating the command writes the file, at first [only while the source was the only voter](bug-interrupted-recovery-beside-empty-nodes.md). The source also keeps the generation in its data directory until its cluster file names it.
 A group's first generation needs neither.
 
 **Tests.** `RecoverySourceIT.refusesEarlierGenerationAndCompletesInterruptedRecovery`, `ServingPolicyTest.keepsUnrecordedRecoveryAcrossRestart`.

@@ -58,8 +58,13 @@ public final class RecoverGroupCommand extends ClusterCommand {
         NodeStatus source = callProcess(address, NodeApi.STATUS, Empty.INSTANCE);
         requireReplaceableGeneration(view, source);
         if (isRecoveryUnrecorded(group, view, source)) {
-            printDiagnostic("group %s has already been recovered from %s".formatted(groupName, sourceId));
-            printOutcome(group, source, recordGeneration(group, source));
+            NodeStatus primary = view.findPrimaryStatus().orElseThrow();
+            printDiagnostic("group %s has already been recovered".formatted(groupName));
+            // Other nodes may have joined and acknowledged writes, so they must not be emptied again.
+            printOutcome(
+                    primary,
+                    recordGeneration(group, primary),
+                    "'quorate status %s' lists any remaining steps.".formatted(groupName));
             return;
         }
         requireLostMajority(view, source);
@@ -70,6 +75,8 @@ public final class RecoverGroupCommand extends ClusterCommand {
                             .formatted(sourceId));
         }
         Optional<NodeStatus> betterSource = RecoverySources.findBetterSource(source, view.listStatuses());
+        RecoverySources.describeInexactComparison(view.listStatuses())
+                .ifPresent(description -> printDiagnostic("warning: " + description));
         if (betterSource
                 .filter(better -> RecoverySources.hasLaterEpoch(better, source))
                 .isPresent()) {
@@ -86,7 +93,10 @@ public final class RecoverGroupCommand extends ClusterCommand {
         // Release 0.2.0 neither starts with the key nor reports a generation to routers, and the first one needs none.
         boolean omitsGeneration =
                 source.pendingMembers() == null && view.namedGenerations().isEmpty();
-        printOutcome(group, status, omitsGeneration ? "" : recordGeneration(group, status));
+        printOutcome(
+                status,
+                omitsGeneration ? "" : recordGeneration(group, status),
+                successor.describeNextSteps(group, sourceId));
         betterSource.ifPresent(better -> printDiagnostic(
                 "warning: node %s has entries that %s lacks; to keep them, leave its data directory in place, stop %2$s and recover from %1$s"
                         .formatted(better.id(), sourceId)));
@@ -101,17 +111,11 @@ public final class RecoverGroupCommand extends ClusterCommand {
                 this::printDiagnostic);
     }
 
-    private void printOutcome(GroupConfig group, NodeStatus status, String fileStep) {
+    private void printOutcome(NodeStatus status, String fileStep, String nextSteps) {
         printResult(
-                new Result(groupName, sourceId, status.epoch(), status.logIndex()),
+                new Result(groupName, status.id(), status.epoch(), status.logIndex()),
                 "group=%s primary=%s epoch=%d log_index=%d%s\n%s"
-                        .formatted(
-                                groupName,
-                                sourceId,
-                                status.epoch(),
-                                status.logIndex(),
-                                fileStep,
-                                successor.describeNextSteps(group, sourceId)));
+                        .formatted(groupName, status.id(), status.epoch(), status.logIndex(), fileStep, nextSteps));
     }
 
     /** A node of another generation is no member of the current one. */
@@ -124,12 +128,11 @@ public final class RecoverGroupCommand extends ClusterCommand {
                 .orElseGet(() -> getSourceNode(view, sourceId).member());
     }
 
-    /** Returns whether {@code source} has accepted a recovery whose command ended before it wrote the cluster file. */
+    /** Returns whether the primary and {@code source} hold a recovery whose command ended before it wrote the cluster file. */
     private static boolean isRecoveryUnrecorded(GroupConfig group, GroupView view, NodeStatus source) {
         GenerationId listed = group.generation();
-        return source.isWritable()
+        return view.findPrimary().isPresent()
                 && source.getRestoreId() != null
-                && view.listVoters().size() == 1
                 && (listed == null || !listed.groupId().equals(source.groupId()))
                 && view.namedGenerations().stream()
                         .anyMatch(named -> named.groupId().equals(source.groupId()));

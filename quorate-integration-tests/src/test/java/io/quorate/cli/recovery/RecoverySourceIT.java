@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.cluster.ClusterFile;
 import io.quorate.cluster.GenerationId;
+import io.quorate.cluster.admin.GroupMember;
 import io.quorate.cluster.admin.NodeStatus;
 import io.quorate.cluster.admin.RecoveryApi;
 import io.quorate.testing.ClusterFixture;
@@ -15,6 +16,8 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -54,6 +57,37 @@ class RecoverySourceIT {
         table.insertRows(10);
     }
 
+    /** Has the effect of a command that ends before it writes the cluster file. */
+    private void sendRecoveryRequest(String id, @Nullable List<GroupMember> members) {
+        cluster.getCluster()
+                .getClient()
+                .getAdminClient()
+                .call(
+                        cluster.getConfig().getNode(id).httpAddress(),
+                        RecoveryApi.RECOVER_GROUP,
+                        new RecoveryApi.RecoverRequest(members),
+                        Polling.TIMEOUT);
+    }
+
+    @Test
+    void completesInterruptedRecoveryAfterOtherNodesHaveJoined() throws SQLException {
+        killNodes(secondId, thirdId);
+        sendRecoveryRequest(
+                firstId,
+                Stream.of(firstId, secondId, thirdId)
+                        .map(id -> GroupMember.fromConfig(cluster.getConfig().getNode(id)))
+                        .toList());
+        addSecondCopy();
+        NodeStatus primary = cluster.readGroup(GROUP).findPrimaryStatus().orElseThrow();
+
+        CommandResult result = recoverFrom(firstId).assertExitCode(0);
+
+        assertThat(result.stdout()).doesNotContain("data directories");
+        assertThat(ClusterFile.read(cluster.getConfig().file()).getGroup(GROUP).generation())
+                .isEqualTo(new GenerationId(1, primary.groupId()));
+        recoverFrom(firstId).assertExitCode(3);
+    }
+
     @Test
     void refusesEarlierGenerationAndCompletesInterruptedRecovery() throws SQLException {
         killNodes(secondId, thirdId);
@@ -65,15 +99,7 @@ class RecoverySourceIT {
         assertThat(recoverFrom(thirdId).assertExitCode(3).stderr())
                 .contains("nodes=[" + secondId + "] hold the current generation");
 
-        // The request of a command that ends before it writes the cluster file.
-        cluster.getCluster()
-                .getClient()
-                .getAdminClient()
-                .call(
-                        cluster.getConfig().getNode(secondId).httpAddress(),
-                        RecoveryApi.RECOVER_GROUP,
-                        new RecoveryApi.RecoverRequest(null),
-                        Polling.TIMEOUT);
+        sendRecoveryRequest(secondId, null);
         Path marker = cluster.getConfig().getNode(secondId).dataDirectory().resolve("recovered-generation");
         Polling.waitUntil("the generation is saved", () -> Files.exists(marker));
         killNodes(secondId);
