@@ -135,7 +135,8 @@ public final class StoredMigrations implements EntryHandler, MigrationEnvironmen
 
     @Override
     public List<Long> listDependentIds(MigrationPlan plan) {
-        return CatalogEditor.predictDependentIds(applier.getCatalog(), getGroupVersion(), plan.target());
+        return CatalogEditor.predictDependentIds(
+                applier.getCatalog(), getGroupVersion().widensLabelKeys(), plan.target());
     }
 
     @Override

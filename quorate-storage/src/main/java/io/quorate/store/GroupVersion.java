@@ -61,6 +61,11 @@ public enum GroupVersion {
         return isAtLeast(V3) ? ConversionVersion.V3 : ConversionVersion.V2;
     }
 
+    /** Returns whether a foreign key between ENUM or SET columns of different sizes counts as widened. */
+    public boolean widensLabelKeys() {
+        return isAtLeast(V5);
+    }
+
     public boolean isAtLeast(GroupVersion other) {
         return number >= other.number;
     }

@@ -190,7 +190,7 @@ final class Tables {
     }
 
     CatalogEditor editCatalog(GroupVersion groupVersion) {
-        return new CatalogEditor(catalog, lastId, groupVersion);
+        return new CatalogEditor(catalog, lastId, groupVersion.widensLabelKeys());
     }
 
     /** Creates the new keyspaces of {@code nextCatalog} in the shared column family, if they cannot have their own. */

@@ -38,6 +38,6 @@ record RelatedTables(List<Long> parentIds, List<Long> dependentIds) {
 
     /** Returns the children whose definitions the cut-over changes, also those that are parents. */
     static List<Long> listDependentIds(Catalog catalog, GroupVersion groupVersion, MigrationPlan plan) {
-        return CatalogEditor.predictDependentIds(catalog, groupVersion, plan.target());
+        return CatalogEditor.predictDependentIds(catalog, groupVersion.widensLabelKeys(), plan.target());
     }
 }

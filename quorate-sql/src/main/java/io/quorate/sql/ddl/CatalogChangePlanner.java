@@ -122,7 +122,7 @@ final class CatalogChangePlanner {
             }
         }
         if (catalog.hasForeignKeys()) {
-            CatalogEditor trial = CatalogEditor.createTrial(catalog, groupVersion);
+            CatalogEditor trial = CatalogEditor.createTrial(catalog, groupVersion.widensLabelKeys());
             changes.forEach(trial::applyChange);
             trial.linkForeignKeys();
             tableIds.addAll(trial.listDependentIds());

@@ -57,7 +57,7 @@ public record ForeignKeyRules(Catalog catalog, GroupVersion groupVersion, Foreig
             }
         }
         checkRenames(new TableChange(source, resolved));
-        CatalogEditor trial = CatalogEditor.createTrial(catalog, groupVersion);
+        CatalogEditor trial = CatalogEditor.createTrial(catalog, groupVersion.widensLabelKeys());
         trial.replaceTable(resolved, 0);
         return requireNonNull(trial.buildCatalog().findTable(target.id()));
     }

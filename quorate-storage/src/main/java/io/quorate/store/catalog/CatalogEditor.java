@@ -9,7 +9,6 @@ import io.quorate.schema.ForeignKey;
 import io.quorate.schema.ForeignKeyLink;
 import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.TableDefinition;
-import io.quorate.store.GroupVersion;
 import io.quorate.store.catalog.Catalog.VersionedTable;
 import io.quorate.store.catalog.CatalogChange.AlterDatabase;
 import io.quorate.store.catalog.CatalogChange.CreateDatabase;
@@ -32,7 +31,7 @@ public final class CatalogEditor {
     private record TableName(String database, String name) {}
 
     private final long schemaVersion;
-    private final GroupVersion groupVersion;
+    private final boolean widensLabelKeys;
     private final Map<String, DatabaseDefinition> databases = new HashMap<>();
     private final Map<Long, VersionedTable> tables;
     private final Map<Long, Long> autoIncrements = new HashMap<>();
@@ -45,8 +44,8 @@ public final class CatalogEditor {
     private int keyspaceCount;
 
     /** {@code lastId} is the highest table or keyspace id assigned so far. */
-    public CatalogEditor(Catalog catalog, long lastId, GroupVersion groupVersion) {
-        this.groupVersion = groupVersion;
+    public CatalogEditor(Catalog catalog, long lastId, boolean widensLabelKeys) {
+        this.widensLabelKeys = widensLabelKeys;
         this.schemaVersion = catalog.getSchemaVersion() + 1;
         this.tables = new HashMap<>(catalog.getVersionedTables());
         this.lastId = lastId;
@@ -55,16 +54,16 @@ public final class CatalogEditor {
     }
 
     /** Returns an editor for a prediction, whose new ids are not the ones that apply assigns. */
-    public static CatalogEditor createTrial(Catalog catalog, GroupVersion groupVersion) {
-        return new CatalogEditor(catalog, Long.MAX_VALUE / 2, groupVersion);
+    public static CatalogEditor createTrial(Catalog catalog, boolean widensLabelKeys) {
+        return new CatalogEditor(catalog, Long.MAX_VALUE / 2, widensLabelKeys);
     }
 
     /** Returns the children whose definitions change if {@code target} replaces its table, or none if it cannot. */
-    public static List<Long> predictDependentIds(Catalog catalog, GroupVersion groupVersion, TableDefinition target) {
+    public static List<Long> predictDependentIds(Catalog catalog, boolean widensLabelKeys, TableDefinition target) {
         if (!catalog.hasForeignKeys()) {
             return List.of();
         }
-        CatalogEditor trial = createTrial(catalog, groupVersion);
+        CatalogEditor trial = createTrial(catalog, widensLabelKeys);
         try {
             trial.replaceTable(target, 0);
             return trial.listDependentIds();
@@ -126,7 +125,7 @@ public final class CatalogEditor {
     }
 
     private boolean isWidened(ForeignKeyLink link) {
-        return link.isWidened() || (groupVersion.isAtLeast(GroupVersion.V5) && link.hasDifferentLabelSizes());
+        return link.isWidened() || (widensLabelKeys && link.hasDifferentLabelSizes());
     }
 
     private boolean isChanged(Catalog catalog, TableDefinition table) {

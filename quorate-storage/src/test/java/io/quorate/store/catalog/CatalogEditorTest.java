@@ -25,7 +25,7 @@ class CatalogEditorTest {
     @Test
     void releasesTheNamesOfRemovedTables() {
         Catalog catalog = createCatalog(2);
-        CatalogEditor editor = CatalogEditor.createTrial(catalog, GroupVersion.LATEST);
+        CatalogEditor editor = CatalogEditor.createTrial(catalog, GroupVersion.LATEST.widensLabelKeys());
         editor.applyChange(
                 new CatalogChange.RenameTable(catalog.getTable("shop", "t0").id(), "shop", "u0"));
         editor.applyChange(new CatalogChange.CreateTable(createTable(0), 0));
@@ -39,7 +39,7 @@ class CatalogEditorTest {
 
     private static long measureRenameAllocation(int tableCount) {
         Catalog catalog = createCatalog(tableCount);
-        CatalogEditor editor = CatalogEditor.createTrial(catalog, GroupVersion.LATEST);
+        CatalogEditor editor = CatalogEditor.createTrial(catalog, GroupVersion.LATEST.widensLabelKeys());
         ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
         long startBytes = threads.getCurrentThreadAllocatedBytes();
         for (TableDefinition table : catalog.listTables()) {
@@ -57,7 +57,7 @@ class CatalogEditorTest {
         CatalogEditor editor = new CatalogEditor(
                 new Catalog(1, Map.of("shop", new DatabaseDefinition("shop", Collation.DEFAULT)), Map.of()),
                 0,
-                GroupVersion.LATEST);
+                GroupVersion.LATEST.widensLabelKeys());
         for (int index = 0; index < tableCount; index++) {
             editor.applyChange(new CatalogChange.CreateTable(createTable(index), 0));
         }
