@@ -13,12 +13,10 @@ import io.quorate.testing.MysqlReplica;
 import io.quorate.testing.MysqlServer;
 import io.quorate.testing.Polling;
 import io.quorate.testing.TableComparison;
-import java.math.BigInteger;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Collections;
 import java.util.List;
-import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -217,41 +215,11 @@ class DerivedStatementIT {
     }
 
     @Test
-    void convertsTextToJsonWithTheNumbersOfMysql() throws SQLException {
-        Random random = new Random(1);
-        executeScript("CREATE TABLE t (id INT PRIMARY KEY, document TEXT); INSERT INTO t VALUES "
-                + IntStream.range(0, 3000)
-                        .mapToObj(id ->
-                                "(%d, '[%s, %s]')".formatted(id, random.nextDouble(-90, 90), generateNumber(random)))
-                        .collect(joining(", ")));
-        executeScript("ALTER TABLE t MODIFY document JSON");
-
-        assertSameState();
-    }
-
-    private static String generateNumber(Random random) {
-        return (random.nextBoolean() ? "-" : "")
-                + new BigInteger(random.nextInt(80), random)
-                + (random.nextInt(4) == 0
-                        ? ""
-                        : "." + "0".repeat(random.nextInt(3)) + new BigInteger(random.nextInt(80), random))
-                + (random.nextBoolean() ? "" : "e" + random.nextInt(-340, 280));
-    }
-
-    @Test
-    void revertsConversionOfJsonExactly() throws SQLException {
+    void convertsTextToJsonExactly() throws SQLException {
         String number = "-9.091608338027143";
         executeScript(
-                "CREATE TABLE t (id INT PRIMARY KEY, document JSON); INSERT INTO t VALUES (1, '%s')".formatted(number));
-        CLUSTER.runCommand(
-                        "migration",
-                        "start",
-                        "ALTER TABLE t MODIFY document TEXT",
-                        "--database=shop",
-                        "--id=text",
-                        "--wait")
-                .assertExitCode(0);
-        CLUSTER.runCommand("migration", "revert", "text", "--wait").assertExitCode(0);
+                "CREATE TABLE t (id INT PRIMARY KEY, document TEXT); INSERT INTO t VALUES (1, '%s')".formatted(number));
+        executeScript("ALTER TABLE t MODIFY document JSON");
 
         try (Connection source = CLUSTER.connectToPrimary("g1");
                 Connection mysql = MYSQL.openConnection()) {

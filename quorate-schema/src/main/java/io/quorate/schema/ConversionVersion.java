@@ -19,10 +19,7 @@ public enum ConversionVersion {
     V3,
     /** Differs from {@link #V3} only as the version of a stored expression, so no migration plan names it. */
     V4,
-    /**
-     * Keeps the instant of a text with an offset in the hour that a time zone repeats, and rounds the numbers of a text that
-     * becomes JSON as MySQL does. Stored expressions use UTC, and remain at {@link #V4}.
-     */
+    /** Keeps the instant of a text with an offset in the hour that a time zone repeats. Stored expressions use UTC, and remain at {@link #V4}. */
     V5;
 
     public static final ConversionVersion LATEST = V5;

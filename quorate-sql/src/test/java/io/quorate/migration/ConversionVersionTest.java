@@ -105,18 +105,6 @@ class ConversionVersionTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"V4, -9.091608338027143", "V5, -9.091608338027145"})
-    void roundsNumbersOfNewDocumentsAsMysqlFromGroupVersion5(GroupVersion groupVersion, String expected) {
-        MigrationPlan plan = planChange(
-                        createTable("id INT PRIMARY KEY, s TEXT, j JSON"), "MODIFY s JSON, MODIFY j JSON NOT NULL")
-                .withConversionRules(groupVersion);
-        Text document = Text.of("-9.091608338027143");
-
-        assertThat(convertRow(plan, plan.selectConversionVersion(GroupVersion.LATEST), 1L, document, document))
-                .containsExactly(1L, Text.of(expected), document);
-    }
-
-    @ParameterizedTest
     @CsvSource({"V4, 2024-10-27T00:30:00Z", "V5, 2024-10-27T01:30:00Z"})
     void keepsOffsetInRepeatedHourFromGroupVersion5(GroupVersion groupVersion, Instant expected) {
         MigrationPlan plan = planChange(createTable("id INT PRIMARY KEY, s VARCHAR(30)"), "MODIFY s TIMESTAMP")

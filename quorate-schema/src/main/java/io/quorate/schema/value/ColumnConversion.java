@@ -47,13 +47,6 @@ public final class ColumnConversion {
         try {
             checkSupported(sourceType, target.type());
             checkFits(value, sourceType, target);
-            if (target.type().kind() == TypeKind.JSON
-                    && sourceType.hasCollation()
-                    && ConversionVersion.getCurrent().isAtLeast(ConversionVersion.V5)) {
-                // A MySQL replica converts the rows itself, and must get the same numbers.
-                return JsonText.normalizeDocument(
-                        ValueFormat.format(value, 0, zone), "value for column '" + target.name() + "'", true);
-            }
             return Coercion.coerce(adaptValue(value, sourceType, target.type(), zone), target, zone, 0);
         } catch (SqlException e) {
             throw new SqlException(

@@ -16,7 +16,6 @@ final class JsonNormalizer {
     private static final byte[] KEY_SEPARATOR = {':', ' '};
 
     private final JsonParser parser;
-    private final boolean isApproximate;
     private final ByteWriter output;
     // The members of the open objects: their unescaped keys, and their offsets in keys and in output.
     private final ByteWriter keys = new ByteWriter(32);
@@ -24,9 +23,8 @@ final class JsonNormalizer {
     private int[] memberOffsets = new int[8];
     private int memberCount;
 
-    JsonNormalizer(JsonParser parser, int expectedBytes, boolean isApproximate) {
+    JsonNormalizer(JsonParser parser, int expectedBytes) {
         this.parser = parser;
-        this.isApproximate = isApproximate;
         output = new ByteWriter(expectedBytes);
     }
 
@@ -45,7 +43,7 @@ final class JsonNormalizer {
             case START_ARRAY -> appendArray(depth);
             case VALUE_STRING -> JsonText.appendQuoted(parser.getString(), output);
             case VALUE_NUMBER_INT -> appendText(formatInteger(parser.getBigIntegerValue()));
-            case VALUE_NUMBER_FLOAT -> appendText(formatDouble());
+            case VALUE_NUMBER_FLOAT -> appendText(JsonText.formatDouble(parser.getDoubleValue()));
             default -> appendText(parser.getString());
         }
         RowMemory.reserveRow(output.length());
@@ -55,15 +53,10 @@ final class JsonNormalizer {
         output.writeBytes(text.getBytes(UTF_8));
     }
 
-    private String formatInteger(BigInteger value) {
+    private static String formatInteger(BigInteger value) {
         return value.bitLength() <= (value.signum() < 0 ? Long.SIZE - 1 : Long.SIZE)
                 ? value.toString()
-                : formatDouble();
-    }
-
-    private String formatDouble() {
-        return JsonText.formatDouble(
-                isApproximate ? ApproximateDoubleParser.parseNumber(parser.getString()) : parser.getDoubleValue());
+                : JsonText.formatDouble(value.doubleValue());
     }
 
     private void appendArray(int depth) {

@@ -29,11 +29,6 @@ public final class JsonText {
      * @throws SqlException if it is invalid; the message names {@code location}
      */
     public static Text normalizeDocument(String document, String location) {
-        return normalizeDocument(document, location, false);
-    }
-
-    /** {@code isApproximate} selects the {@link ApproximateDoubleParser}. */
-    static Text normalizeDocument(String document, String location, boolean isApproximate) {
         if (document.indexOf(0) > 0) {
             // MySQL ignores the rest of a document from there on if the part before is valid.
             throw SqlException.unsupported("a NUL character in a JSON document");
@@ -42,8 +37,7 @@ public final class JsonText {
             if (parser.nextToken() == null) {
                 throw new IllegalArgumentException("The document is empty.");
             }
-            Text normalized =
-                    new JsonNormalizer(parser, document.length() + SEPARATOR_BYTES, isApproximate).normalizeValue();
+            Text normalized = new JsonNormalizer(parser, document.length() + SEPARATOR_BYTES).normalizeValue();
             if (parser.nextToken() != null) {
                 throw new IllegalArgumentException("The document root must not be followed by other values.");
             }
