@@ -61,7 +61,7 @@ final class LabelCoercion {
         boolean hasUnknownMember = false;
         for (int start = 0, end = 0; list.length > 0 && end <= list.length; end++) {
             if (end == list.length || list[end] == ',') {
-                int position = finder.findPosition(new Text(Arrays.copyOfRange(list, start, end)));
+                int position = finder.findMemberPosition(new Text(Arrays.copyOfRange(list, start, end)));
                 hasUnknownMember |= position == NOT_FOUND;
                 bits |= position == NOT_FOUND ? 0 : 1L << position;
                 start = end + 1;

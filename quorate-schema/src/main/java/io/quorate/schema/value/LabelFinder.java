@@ -7,7 +7,9 @@ import io.quorate.schema.ColumnType;
 import io.quorate.schema.collation.CollationKeys;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Finds texts among the labels of an ENUM or SET type. It computes each collation key once, and none that has more weights
@@ -16,11 +18,16 @@ import java.util.List;
 final class LabelFinder {
     static final int NOT_FOUND = -1;
 
+    private static final int UNCACHED_MEMBER_COUNT = 64;
+    private static final int MAX_CACHED_MEMBER_COUNT = 1024;
+
     private final ColumnType type;
+    private final Map<Text, Integer> positionsByMember = new HashMap<>();
     /** Empty until a text differs from the spelling of every label. */
     private final List<byte[]> labelKeys = new ArrayList<>();
 
     private int maxKeyLength;
+    private int memberCount;
 
     LabelFinder(ColumnType type) {
         this.type = type;
@@ -40,6 +47,17 @@ final class LabelFinder {
             throw SqlException.unsupported("malformed text as a value of " + type.kind());
         }
         return findPositionByKey(text.bytes());
+    }
+
+    /** Like {@link #findPosition}, for a list that can repeat a member millions of times. */
+    int findMemberPosition(Text member) {
+        if (++memberCount <= UNCACHED_MEMBER_COUNT) {
+            return findPosition(member);
+        }
+        if (positionsByMember.size() == MAX_CACHED_MEMBER_COUNT) {
+            positionsByMember.clear();
+        }
+        return positionsByMember.computeIfAbsent(member, this::findPosition);
     }
 
     private int findPositionByKey(byte[] text) {

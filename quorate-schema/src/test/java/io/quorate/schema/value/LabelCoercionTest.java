@@ -12,7 +12,9 @@ import io.quorate.schema.collation.CollationKeys;
 import java.lang.management.ManagementFactory;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -62,6 +64,16 @@ class LabelCoercionTest {
 
             assertThat(coerceToIndex(Text.of(text), type)).as(text).isEqualTo(expectedPosition + 1);
         }
+    }
+
+    @Test
+    void findsRepeatedMembersOfALongList() {
+        ColumnType type = new ColumnType(TypeKind.SET, 7, 0, false, Collation.DEFAULT, List.of("a", "b", "c", "d"));
+        String unknownMembers =
+                IntStream.range(0, 3000).mapToObj(number -> "x" + number + ",").collect(Collectors.joining());
+
+        assertThat(coerceToIndex(Text.of("A,".repeat(100) + "b," + unknownMembers + "D,D"), type))
+                .isEqualTo(0b1011);
     }
 
     private static long coerceToIndex(Text text, ColumnType type) {
