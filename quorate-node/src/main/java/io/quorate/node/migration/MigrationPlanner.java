@@ -131,8 +131,11 @@ final class MigrationPlanner {
                         new TableChange(running.source(), running.target()),
                         layout -> alter.planChange(layout, time, spec.zone(), groupVersion))
                 .map(overtaking -> {
+                    List<TableDefinition> targets = migrations.get().listTargets();
                     CatalogBudget.PROCESS.checkChange(
-                            store.getCatalog(), migrations.get().listTargets(), running.target(), overtaking.target());
+                            store.getCatalog(), targets, running.source(), overtaking.source());
+                    CatalogBudget.PROCESS.checkChange(
+                            store.getCatalog(), targets, running.target(), overtaking.target());
                     MigrationPlan plan = new MigrationPlan(
                                     running.layoutVersion(), running.source(), overtaking.source(), 0)
                             .withRule(MigrationPlan.Rule.VERSION_3_CONVERSION);
