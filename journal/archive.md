@@ -3,6 +3,10 @@
 **Problem.** A `DELETE` without `WHERE` could be undone only from the last manual backup. [log-history.md](log-history.md) made committed entries readable later;
 this entry is about keeping and replaying them. Unless a figure is given, the options were compared by reading the code.
 
+**A replay with many migrations is slow.** Testers saw 22 to 2,400 entries/s. On a loaded host, 60 rewrites of a table of two rows with 120 other DDL statements replayed at 57 entries/s, and 15 of 25
+stack samples were in `LogReplayer.waitForBuild`. The replay runs each real build to its end before the next entry, and a build's steps take about 0.1 s whatever the table's size.
+The published rate is for writes alone. The rows were right, and nothing was changed.
+
 ## Who uploads the log
 
 | Option | Result |

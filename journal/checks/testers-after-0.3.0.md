@@ -1,0 +1,42 @@
+# Testers of 0.3.0 and of its fixes
+
+Models that had written none of the code tested release archives, as separate processes on one heavily loaded machine. Each find has a file in [bugs/](../bugs), which names its script.
+
+| Subject | Finds | Ran without a find |
+|---|---|---|
+| 0.3.0: the core | 4, all from reading | Two histories of 2.38 million operations and 58 faults, whose checker detected 17 of 17 planted violations; 1,489 DDL statements under faults; 9 repairs; 20 recoveries |
+| 0.3.0: clients and connectors | 8 | 150 s of routed load through 17 faults; conversions on 1,167 tables under a replica; 46 imports |
+| 0.3.0: the operator's tools | 6 | 17 rounds of restores, recoveries and replacements during migrations; over 1,000 migrations and reverts |
+| Fixes of the archive, layouts, overtaking and encodings | 6, of which 3 came with the fixes | Linked volumes through an upgrade, builds, a repair and a restore; 102 old snapshots |
+| Fixes of waits, derived tables and SQL memory | 5, of which 2 came with the fixes | 160 metadata changes; 24,400 comparisons of foreign keys |
+| Fixes of recovery and connectors | 3, of which 2 came with the fixes | 49 faults during and after a rolling upgrade; a history of 531,000 operations; equal binary logs of both releases after 244 DDL statements |
+| Fixes of build memory | 4, of which 1 came with a fix | Retries and reverts after restarts |
+
+No tester covered power loss, full disks, partitions of the HTTP ports or between a router and a node, cursors across a failover, rollouts across restores, or peak load.
+
+## Changed tests
+
+| Test | Change | Review by another model |
+|---|---|---|
+| `SimulatorTest` | 3,750 seeds instead of 3,000, after a count of events fell from 305 to 299 against its floor of 300. No promise had failed. | As strict for the promises; the required rate of an event falls from 10% to 8%. |
+| `JoinAdmissionTest` | One case required a subquery's evaluation on an unlocked row. | The replacement is as strict and equals MySQL, but no longer reaches the rescan after `lockUnchangedRow`. |
+| `JoinPlanTest` | One plan has two lookups instead of a range. | Right and as strict |
+| `RestorePlannerTest` | `latest` among several generations is refused. | As strict |
+| `RollingUpgradeIT` | Starts from 0.3.0; two tests of a running 0.2.0 are deleted. | **Coverage fell:** the code for 0.2.0 remains without them, and no case shows a behavior that waits for version 5. |
+| `AlterQueryTest` | Expects `RENAME COLUMN`, in the same order. | None |
+| `FaultBenchIT` | The text of one seeded defect follows a new signature. | None |
+| The script `operator/way-back-filter-lost-at-restart` | A copy adds the manual's new line in the option file; the original types the former statements and exits with 1. | As strict; the copy fails on 0.3.0. |
+
+## Leads
+
+Seen once or read, and not fixed:
+
+- A join's `DELETE` whose cascade reaches the joined table deleted two rows where MySQL deleted one. At a column's maximum an upsert repeats that id, as in MySQL.
+- `ENUM` and `SET` columns against numeric subqueries match other rows than in MySQL. `MIN` of a `BIT` over a window returns bytes. A JSON literal's invalid byte becomes U+FFFD, and a key above 50,000 characters gets 3140.
+- A `UNION ... LIMIT 1` of locking branches locks fewer rows than MySQL. A restarted statement keeps the locks of its first attempt. A dropped child's parent stays locked.
+- An import turns a column without a default into `DEFAULT NULL`, and a non-ASCII label of an `ascii` `ENUM` into `?`.
+- An admin's `mysqldump --single-transaction` fails after `SET DEFAULT` or `ADD KEY` on a table that it has not reached.
+- `ADD FOREIGN KEY` under `foreign_key_checks=0` holds no parent. The check compares no `AUTO_INCREMENT` counters.
+- A node that is erased during a repair served the rejected copy for 1 s. `node remove` of a node that the file has moved removes nothing.
+- `archive enable` without `--retention` returns to 7 days and prunes at once. A new group with an earlier group's name shares its archive. A clock conflict that is seen during an outage of the archive is lost at a failover.
+- A recording of `foreign-key-definitions.sql` on MySQL 8.4.2 gave 1452 for a statement that the file has as successful.
