@@ -1,12 +1,12 @@
 # A child's insert locks the whole parent row
 
-Fixed. A model that tested transactions found it: `transactions/child-insert-locks-whole-parent-row`.
+Open. A model that tested transactions found it: `transactions/child-insert-locks-whole-parent-row`.
 
 Two transactions each inserted a child that references a secondary unique key, and then updated another column of the parent. One got 1213; InnoDB commits both.
 
-**Cause.** The check locked the parent's row instead of its key.
+**Cause.** The check locks the parent's row instead of its key.
 
-**Fix.** It locks only the key. By itself that would bring back the [lost children](bug-delete-checks-subquery-before-row-lock.md) of a purge, whose row lock no longer excludes them.
-So a statement that can remove a referenced key locks it together with each row.
+**Failed attempt.** In b10f853d the check locked only the key, and a statement that could remove a referenced key locked it together with each row. That [lost children](bug-parent-lock-admits-child.md), and was undone.
+A fix needs every locking read through the referenced index to keep that index's key, in large transactions too.
 
-**Test.** `FalseDeadlockTest.locksOnlyReferencedKeyOfParent` and `addsNoChildToParentThatDeletionHasSelected`.
+**Test.** `FalseDeadlockTest.locksOnlyReferencedKeyOfParent` is an expected failure.

@@ -12,7 +12,6 @@ import io.quorate.store.Cursor;
 import io.quorate.store.ReadView;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -45,7 +44,6 @@ public final class RowLocker {
     private final TableWrites writes;
     private final Duration timeout;
     private int scanCount;
-    private @Nullable BitSet referencedIndexNumbers;
 
     RowLocker(
             Transaction transaction,
@@ -172,48 +170,13 @@ public final class RowLocker {
         }
     }
 
-    /** Keeps a key of a secondary unique index from being removed, and returns whether a row has it. The row's other columns stay unlocked. */
-    public boolean lockParentKey(int indexNumber, byte[] key) {
-        if (!keyLocks.priorityRequests.isEmpty()) {
-            awaitPriorityRequests(
-                    indexNumber, new ScanRange(key, KeyCodec.getPrefixEnd(key), false), Locking.FOR_SHARE);
-        }
-        return requireNonNull(lockKey(indexNumber, key, LockMode.SHARED, LockWait.WAIT))
-                        .getValue()
-                        .length
-                > 0;
-    }
-
-    /**
-     * Makes each exclusive row lock of the statement include the row's key in a secondary unique index, which children
-     * reference and the statement may remove. No child can then be added between the selection of a row and its change.
-     */
-    public void addReferencedIndex(int indexNumber) {
-        referencedIndexNumbers = referencedIndexNumbers != null ? referencedIndexNumbers : new BitSet();
-        referencedIndexNumbers.set(indexNumber);
-    }
-
     @Nullable
     KeyLock lockPrimaryKey(byte[] primaryKey, Locking mode) {
-        int lockPosition = transaction.getLocks().getLockPosition();
-        KeyLock lock = lockKey(
+        return lockKey(
                 TableLayout.PRIMARY,
                 primaryKey,
                 mode.exclusive() ? LockMode.EXCLUSIVE_IF_PRESENT : LockMode.SHARED,
                 mode.lockWait());
-        LockedRow row = lock != null && mode.exclusive() && referencedIndexNumbers != null ? readRow(lock) : null;
-        if (row != null && !tryLockReferencedKeys(row, primaryKey, mode.lockWait())) {
-            transaction.getLocks().releaseLocksAfter(lockPosition);
-            return null;
-        }
-        return lock;
-    }
-
-    private boolean tryLockReferencedKeys(LockedRow row, byte[] primaryKey, LockWait lockWait) {
-        return requireNonNull(referencedIndexNumbers).stream().allMatch(indexNumber -> {
-            byte[] key = table.encodeUniqueKey(indexNumber, row.getValues());
-            return key == null || lockKey(indexNumber, key, LockMode.EXCLUSIVE, lockWait, primaryKey) != null;
-        });
     }
 
     /** Locks the key that {@code row} has in a unique index. The row's lock determines its value, which spares a seek. */

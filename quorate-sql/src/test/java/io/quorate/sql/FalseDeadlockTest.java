@@ -2,6 +2,9 @@ package io.quorate.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorate.testing.ExpectedFailure;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -49,13 +52,34 @@ class FalseDeadlockTest extends EngineTestBase {
         first.executeAll("BEGIN", "INSERT INTO child VALUES (1, 'a')");
         second.executeAll("SET innodb_lock_wait_timeout = 1", "BEGIN", "INSERT INTO child VALUES (2, 'a')");
 
-        second.executeAll("UPDATE t SET n = n + 1 WHERE id = 1", "COMMIT");
+        String reply = second.execute("UPDATE t SET n = n + 1 WHERE id = 1");
+        second.executeAll("COMMIT");
         var deletion = third.startStatement("DELETE FROM t WHERE id = 1");
         waitForState(3, "Waiting for row lock; blocked by 1");
         first.executeAll("COMMIT");
 
         assertThat(getSummary(deletion)).isEqualTo("ok 1");
         assertThat(first.execute("SELECT COUNT(*) FROM child")).isEqualTo("0");
+        ExpectedFailure.assertStillFails(
+                "bug-child-insert-locks-whole-parent-row",
+                () -> assertThat(reply).isEqualTo("ok 1"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"READ COMMITTED, name < 'b', 1", "REPEATABLE READ, name = 'a', 2100"})
+    void addsNoChildToLockedParent(String isolationLevel, String condition, int insertedRowCount) {
+        createChildTable();
+        first.executeAll(
+                "CREATE TABLE audit (id INT PRIMARY KEY)",
+                "SET SESSION TRANSACTION ISOLATION LEVEL " + isolationLevel,
+                "BEGIN",
+                IntStream.range(0, insertedRowCount)
+                        .mapToObj(id -> "(" + id + ")")
+                        .collect(Collectors.joining(", ", "INSERT INTO audit VALUES ", "")),
+                "SELECT id FROM t WHERE " + condition + " FOR UPDATE");
+        second.executeAll("SET innodb_lock_wait_timeout = 1");
+
+        assertThat(second.execute("INSERT INTO child VALUES (1, 'a')")).isEqualTo("error 1205");
     }
 
     @ParameterizedTest

@@ -76,14 +76,9 @@ final class ForeignKeyEnforcer {
         this.plan = plan;
         this.context = context;
         transaction = context.getTransaction();
-        for (Step step : plan.listSteps(plan.getTarget().table())) {
-            if (step.isParent() && step.indexNumber() != TableLayout.PRIMARY) {
-                context.getWrites(plan.getTarget()).getLocker().addReferencedIndex(step.indexNumber());
-            }
-        }
     }
 
-    /** Must precede the selection of the rows. Returns null if the statement has nothing to enforce. */
+    /** Returns null if the statement has nothing to enforce. */
     static @Nullable ForeignKeyEnforcer createIfNeeded(ForeignKeyPlan plan, ExecutionContext context) {
         return !plan.isEmpty()
                         && Objects.equals(context.getSessionAccess().getSystemVariable("foreign_key_checks", false), 1L)
@@ -161,7 +156,7 @@ final class ForeignKeyEnforcer {
                 @Nullable Object[] key = readKey(step, row.table, row.after);
                 if (key != null
                         && (step.link() == null
-                                || !lockParentKey(step, key)
+                                || lockParent(step, key) == null
                                 || isOnPath(plan.getOtherUse(step).table())
                                 || plan.cascadesTo(plan.getOtherUse(step)))) {
                     remaining.add(step);
@@ -219,21 +214,6 @@ final class ForeignKeyEnforcer {
                 .table()
                 .getKeyCodec(step.getOtherIndexNumber())
                 .encodePrefix(key);
-    }
-
-    /** Returns whether the parent exists. As in InnoDB, a reference to a secondary index locks only its key. */
-    private boolean lockParentKey(Step step, @Nullable Object[] key) {
-        if (step.getOtherIndexNumber() == TableLayout.PRIMARY) {
-            return lockParent(step, key) != null;
-        }
-        context.recordWork(RowLocker.LOOKUP_WORK);
-        int lockPosition = transaction.getLocks().getLockPosition();
-        boolean exists =
-                getOtherWrites(step).getLocker().lockParentKey(step.getOtherIndexNumber(), encodeOtherKey(step, key));
-        if (!exists && !transaction.isRepeatableRead()) {
-            transaction.getLocks().releaseLocksAfter(lockPosition);
-        }
-        return exists;
     }
 
     private @Nullable LockedRow lockParent(Step step, @Nullable Object[] key) {

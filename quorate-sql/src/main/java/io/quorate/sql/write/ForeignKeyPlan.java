@@ -65,13 +65,11 @@ final class ForeignKeyPlan {
 
     private final Map<Long, List<Step>> stepsByTableId = new HashMap<>();
     private final Map<Long, TableUse> usesByTableId = new HashMap<>();
-    private final TableUse target;
     private final boolean isTargetReferenced;
     private final boolean cascadesToTarget;
 
     /** Adds the related tables to those of the statement. Call it after all other planning. */
     ForeignKeyPlan(TableUse target, Writes writes, PlanningContext planning) {
-        this.target = target;
         Catalog catalog = planning.catalog();
         TableDefinition table = target.table().getDefinition();
         Traversal traversal = new Traversal(catalog);
@@ -89,10 +87,6 @@ final class ForeignKeyPlan {
                                         exclusive)));
         isTargetReferenced = !catalog.listChildren(table).isEmpty();
         cascadesToTarget = traversal.isExclusiveByTableId.getOrDefault(table.id(), false);
-    }
-
-    TableUse getTarget() {
-        return target;
     }
 
     boolean isEmpty() {
