@@ -26,4 +26,8 @@ Models that tested the connectors and read earlier reports found these. Each fix
 | In place, a new self-reference does not find a new unique index. | `ALGORITHM=COPY` |
 | MySQL does not rename the operand of a generated column, so the earlier statement could not. | A dropped generated column goes first. |
 
+## A regression of the temporary names
+
+A model that tested these fixes found `t-fix5/case-rename-of-parent-key-stops-replica`. The temporary name makes a change of case a real rename, which MySQL refuses for a referenced column beside a copy. The split took a table for a parent only if a child's definition changed, and that ignores case. It now asks the catalog for children. A probe of related forms showed that a renamed operand of a generated column also cancelled the renaming statement. That statement now renames every column that it can, and leaves the others to the last one.
+
 **Tests.** `DerivedStatementIT`, `AlterQueryTest`, `GeneratedSchemaChangeIT` and `GeneratedWayBackIT`. The two Debezium scripts use a model of its parser.

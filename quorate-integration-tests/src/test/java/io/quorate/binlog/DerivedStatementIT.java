@@ -205,6 +205,26 @@ class DerivedStatementIT {
         assertSameState();
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "MODIFY ID INT NOT NULL, MODIFY amount BIGINT",
+                "RENAME COLUMN code TO Code",
+                "MODIFY ID INT NOT NULL, MODIFY Quantity INT, ADD CHECK (amount > 0)",
+                "MODIFY ID INT NOT NULL, CHANGE quantity total BIGINT, MODIFY doubled INT AS (total * 2)"
+            })
+    void changesCaseOfReferencedColumn(String clauses) throws SQLException {
+        executeScript("""
+                CREATE TABLE parent (id INT PRIMARY KEY, code INT UNIQUE CHECK (code > 0), amount INT, quantity INT,
+                  doubled INT AS (quantity * 2));
+                CREATE TABLE child (id INT PRIMARY KEY, code INT, FOREIGN KEY (id) REFERENCES parent (id),
+                  FOREIGN KEY (code) REFERENCES parent (code));
+                INSERT INTO parent (id, code, amount, quantity) VALUES (1, 5, 2, 3); INSERT INTO child VALUES (1, 5);
+                ALTER TABLE parent\s""" + clauses);
+
+        assertSameState();
+    }
+
     @Test
     void movesUniqueValuesInTableWithoutKey() throws SQLException {
         executeScript("""

@@ -91,7 +91,11 @@ public record CatalogTransition(
                                 cutOver.zone(),
                                 cutOver.autoIncrement(),
                                 CutOverSplit.planSplit(
-                                        otherChanges.getFirst(), cutOver.zone(), !dependentIds.isEmpty()))
+                                        otherChanges.getFirst(),
+                                        cutOver.zone(),
+                                        !previous.listChildren(
+                                                        otherChanges.getFirst().source())
+                                                .isEmpty()))
                         : cutOver,
                 new Dependents(List.copyOf(dependentIds), statementCount));
     }

@@ -28,8 +28,8 @@ public record CutOverSplit(boolean dropsFirst, boolean releasesNames, boolean re
     private static final int RELEASES_FLAG = 4;
     private static final int DROPS_FLAG = 8;
 
-    /** {@code hasDependents} says whether the foreign keys of other tables follow the change. */
-    static CutOverSplit planSplit(TableChange change, ZoneId zone, boolean hasDependents) {
+    /** {@code isParent} says whether a foreign key of any table, itself included, references the source. */
+    static CutOverSplit planSplit(TableChange change, ZoneId zone, boolean isParent) {
         TableDefinition reduced = RenamingSteps.applyDrops(change);
         boolean dropsFirst = !reduced.equals(change.source());
         TableDefinition released = RenamingSteps.applyTemporaryNames(new TableChange(reduced, change.target()));
@@ -38,8 +38,7 @@ public record CutOverSplit(boolean dropsFirst, boolean releasesNames, boolean re
         return new CutOverSplit(
                 dropsFirst,
                 releasesNames,
-                RenamingSteps.canRenameFirst(remainder)
-                        && RenamingSteps.renamesKeyBesideOtherChange(remainder, hasDependents),
+                RenamingSteps.renamesKeyBesideOtherChange(remainder, isParent),
                 !zone.getRules().isFixedOffset()
                         && needsZoneRules(change)
                         && !listShieldedColumns(change).isEmpty());

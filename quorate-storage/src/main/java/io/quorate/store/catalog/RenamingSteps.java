@@ -122,11 +122,13 @@ final class RenamingSteps {
                 .toList());
     }
 
-    /** Returns the source with the names that its columns have in the target. */
+    /** Returns the source with the target name for each column that {@link #canRenameFirst can have it first}. */
     static TableDefinition applyRenames(TableChange change) {
         return omitBlockingChecks(change)
                 .withColumns(change.source().columns().stream()
-                        .map(column -> column.withName(getTargetName(change, column)))
+                        .map(column -> canRenameFirst(change, column)
+                                ? column.withName(getTargetName(change, column))
+                                : column)
                         .toList());
     }
 
@@ -141,31 +143,23 @@ final class RenamingSteps {
                 .filter(column -> !getTargetName(change, column).equals(column.name()));
     }
 
-    /** A column or an expression that the cut-over drops can be in the way. */
-    static boolean canRenameFirst(TableChange change) {
+    /** An operand of a generated column, and a column whose target name is not free yet, are renamed by the last statement. */
+    private static boolean canRenameFirst(TableChange change, Column column) {
         TableDefinition source = change.source();
-        List<Integer> operandIds = listOperandIds(source.columns());
-        return streamRenamedColumns(change).allMatch(column -> {
-            int position = source.findColumnPosition(getTargetName(change, column));
-            return !operandIds.contains(column.id())
-                    && (position < 0
-                            || change.target()
-                                    .findColumnById(
-                                            source.columns().get(position).id())
-                                    .isPresent());
-        });
+        return !listOperandIds(source.columns()).contains(column.id())
+                && source.findColumnPosition(getTargetName(change, column)) < 0;
     }
 
-    static boolean renamesKeyBesideOtherChange(TableChange change, boolean hasDependents) {
+    static boolean renamesKeyBesideOtherChange(TableChange change, boolean isParent) {
         TableDefinition source = change.source();
-        boolean isParent = hasDependents || source.foreignKeys().stream().anyMatch(key -> key.referencesTable(source));
         List<Integer> keyColumnIds = Stream.concat(
                         source.foreignKeys().stream().flatMap(key -> key.columnIds().stream()),
                         source.indexes().stream()
                                 .filter(index -> isParent && index.unique())
                                 .flatMap(index -> index.columnIds().stream()))
                 .toList();
-        return streamRenamedColumns(change).anyMatch(column -> keyColumnIds.contains(column.id()))
+        return streamRenamedColumns(change)
+                        .anyMatch(column -> keyColumnIds.contains(column.id()) && canRenameFirst(change, column))
                 && !(applyRenames(change)
                                 .declaredColumns()
                                 .equals(change.target().declaredColumns())
