@@ -31,8 +31,8 @@ the two together: each lost a row or overwrote a committed value, without any fa
 4. `generatesNewConsecutiveIdsIfOneIsTakenDuringWait`, `generatesNewIdIfItIsTakenDuringDiskRead`, `reportsTakenIdInStatementThatCannotRestart`.
 5. `seesLastWriteUnderTableLock`.
 6. `seesWritesOfNamedLockHolder`.
-7. `seesWriteThatFollowsCachedSubqueryWithoutLockWait`. MySQL can run `NOT IN` again for each locked row. Quorate watches the subquery's tables, and after a write there accepts only rows that were
-   locked before the attempt. The first version lacked this, and the comparison below missed it: a wait in the same statement restarts it anyway.
+7. `seesWriteThatFollowsCachedSubqueryWithoutLockWait`. MySQL can run `NOT IN` again for each locked row. Quorate watches the subquery's tables, and after a write there restarts unless the rows were
+   locked before the attempt. The last attempt [rechecks its rows](bugs/bug-last-restart-skips-matching-rows.md) instead. The first version lacked this, and the comparison below missed it: a wait in the same statement restarts it anyway.
 
 `NOW()` was read at its first use, and so was late by any wait. The statement now reads the clock before it moves to a worker: `keepsTimeOfItsStart`.
 

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -374,6 +375,67 @@ class StatementWaitTest extends EngineTestBase {
 
         assertThat(reply).isEqualTo("ok 1");
         assertThat(first.execute("SELECT id FROM carts")).isEqualTo("1; 2; 4; 5");
+    }
+
+    @Test
+    void deletesRowWhileEachAttemptSelectsNewerOne() {
+        AtomicInteger nextId = new AtomicInteger(10);
+
+        String reply = executeWithWriteAtEachReadView(
+                "DELETE FROM carts WHERE total < (SELECT COUNT(*) FROM notes) ORDER BY id DESC LIMIT 1", () -> {
+                    int id = nextId.getAndIncrement();
+                    first.executeAll(
+                            "INSERT INTO carts (id) VALUES (%d)".formatted(id),
+                            "INSERT INTO notes (id, cart_id) VALUES (%d, 1)".formatted(id));
+                });
+
+        assertThat(reply).isEqualTo("ok 1");
+    }
+
+    /** After each run of the subquery, the first matching cart gets a note unless it is locked. Cart 300 matches throughout. */
+    @ParameterizedTest
+    @ValueSource(strings = {"LIMIT 1", "ORDER BY total, id LIMIT 1"})
+    void replacesSelectedRowThatNoLongerMatchesInLastAttempt(String ending) {
+        String ids = IntStream.rangeClosed(6, 300).mapToObj(String::valueOf).collect(Collectors.joining(", "));
+        first.executeAll(
+                "INSERT INTO carts (id) VALUES (" + ids.replace(", ", "), (") + ")",
+                "INSERT INTO notes (id, cart_id) VALUES (5, 5)");
+        log.applyDelayedEntries();
+        AtomicInteger nextId = new AtomicInteger(6);
+
+        String reply = executeWithWriteAtEachReadView(
+                "DELETE FROM carts WHERE id IN (1, %s) AND id + 0 NOT IN (SELECT cart_id FROM notes) %s"
+                        .formatted(ids, ending),
+                () -> {
+                    int id = nextId.get();
+                    if (isLocked("notes", id - 1) && !isLocked("carts", id)) {
+                        first.executeAll("INSERT INTO notes (id, cart_id) VALUES (%d, %d)".formatted(id, id));
+                        nextId.incrementAndGet();
+                    }
+                });
+
+        assertThat(reply).isEqualTo("ok 1");
+        assertThat(first.execute("SELECT COUNT(*) FROM notes WHERE cart_id NOT IN (SELECT id FROM carts)"))
+                .isEqualTo("0");
+    }
+
+    private boolean isLocked(String table, int id) {
+        return first.execute("SELECT id FROM %s WHERE id = %d FOR UPDATE NOWAIT".formatted(table, id))
+                .equals("error 3572");
+    }
+
+    private String executeWithWriteAtEachReadView(String statement, Runnable write) {
+        second.executeAll(READ_COMMITTED);
+        AtomicBoolean isEnabled = new AtomicBoolean(true);
+        log.setEpochReadAction(() -> {
+            if (isEnabled.compareAndSet(true, false)) {
+                write.run();
+                isEnabled.set(true);
+            }
+        });
+        String reply = second.execute(statement);
+        log.setEpochReadAction(() -> {});
+        return reply;
     }
 
     @Test

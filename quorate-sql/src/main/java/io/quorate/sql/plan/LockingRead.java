@@ -75,11 +75,51 @@ public record LockingRead(
         if (maxRowCount == 0) {
             return List.of();
         }
-        Transaction transaction = context.getTransaction();
         LockingScan scan = new LockingScan(path, writes, mode, context);
+        RowLocker locker = writes.getLocker();
+        RowLocker.Mark start = locker.createMark();
         MemoryAccount memory = context.getMemory();
         long initialBytes = memory.getUsedBytes();
-        RowLocker.Mark start = writes.getLocker().createMark();
+        List<LockedRow> rows = scanRows(scan, maxRowCount, start, writes, context);
+        if (residual == null
+                || !context.hasOutdatedCache()
+                || locker.listRowsLockedBefore(start, rows).size() == rows.size()) {
+            return rows;
+        }
+
+        // A cached subquery can lack the writes of a transaction that held a row before this attempt locked it.
+        context.restartForNewReads();
+
+        // The last attempt rechecks its rows instead, and replaces those that fail from twice as many candidates.
+        for (long candidateCount = maxRowCount; ; ) {
+            List<LockedRow> matches = recheckRows(rows, maxRowCount, context);
+            if (matches.size() == maxRowCount || rows.size() < candidateCount) {
+                locker.releaseOtherRows(start, matches);
+                return matches;
+            }
+            candidateCount *= 2;
+            memory.addBytes(initialBytes - memory.getUsedBytes());
+            rows = scanRows(scan, candidateCount, start, writes, context);
+        }
+    }
+
+    /** Returns the first {@code maxRowCount} of {@code rows} that satisfy {@link #residual} when its subqueries run again. */
+    private List<LockedRow> recheckRows(List<LockedRow> rows, long maxRowCount, ExecutionContext context) {
+        Subqueries.invalidateCachedSets(context);
+        List<LockedRow> matches = new LockedRowList(path.getTable());
+        rows.stream()
+                .filter(row -> matchesResidual(row, context))
+                .limit(maxRowCount)
+                .forEachOrdered(matches::add);
+        return matches;
+    }
+
+    /** Repeats {@code scan} until it cannot have missed a write. {@code start} precedes the attempt's first row lock. */
+    private List<LockedRow> scanRows(
+            LockingScan scan, long maxRowCount, RowLocker.Mark start, TableWrites writes, ExecutionContext context) {
+        Transaction transaction = context.getTransaction();
+        MemoryAccount memory = context.getMemory();
+        long initialBytes = memory.getUsedBytes();
         for (int scanCount = 1; ; scanCount++) {
             int conflictCount = transaction.getLocks().getConflictCount();
             List<LockedRow> rows;
@@ -105,26 +145,10 @@ public record LockingRead(
                 if (scanCount > 1) {
                     writes.getLocker().releaseOtherRows(start, rows);
                 }
-                return residual != null && context.hasOutdatedCache()
-                        ? excludeNewlyLockedRows(rows, start, writes.getLocker(), context)
-                        : rows;
+                return rows;
             }
             memory.addBytes(initialBytes - memory.getUsedBytes());
         }
-    }
-
-    /**
-     * A cached subquery can lack the writes of a transaction that held a row before this attempt locked it, so the statement
-     * restarts under that lock. The last attempt passes over such rows, which have come to match since the statement began.
-     */
-    private static List<LockedRow> excludeNewlyLockedRows(
-            List<LockedRow> rows, RowLocker.Mark start, RowLocker locker, ExecutionContext context) {
-        List<LockedRow> earlierRows = locker.listRowsLockedBefore(start, rows);
-        if (earlierRows.size() < rows.size()) {
-            context.restartForNewReads();
-            locker.releaseOtherRows(start, earlierRows);
-        }
-        return earlierRows;
     }
 
     /** Returns null if a row has changed between its selection and its lock. */

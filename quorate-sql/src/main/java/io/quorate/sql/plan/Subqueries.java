@@ -37,6 +37,9 @@ import org.jspecify.annotations.Nullable;
  * is neither correlated nor volatile runs once in an execution.
  */
 public final class Subqueries {
+    /** The second row of a scalar subquery is an error. */
+    private static final int MAX_SCALAR_ROW_COUNT = 2;
+
     /**
      * A planned subquery.
      *
@@ -64,6 +67,14 @@ public final class Subqueries {
             comparedUnions.add(union);
         }
         return QueryPlanner.planComparedQuery(query, planning, scope);
+    }
+
+    /** Makes the cached subqueries run again, except for scalar ones, which MySQL also runs only once. */
+    static void invalidateCachedSets(ExecutionContext context) {
+        context.getConstantCache()
+                .keySet()
+                .removeIf(evaluator -> !(evaluator instanceof ValueCollector collector
+                        && collector.maxRowCount() == MAX_SCALAR_ROW_COUNT));
     }
 
     List<StatementPlan.Subquery> listPlans() {
@@ -128,7 +139,9 @@ public final class Subqueries {
         List<ColumnReferences.Reference> references = planning.references().retainOuterReferences(mark, scope);
         boolean isVolatile = planning.binding().getVolatileCount() != previousVolatileCount;
         boolean constant = references.isEmpty() && !isVolatile;
-        long maxRowCount = node instanceof Node.Exists ? 1 : node instanceof Node.ScalarSubquery ? 2 : Long.MAX_VALUE;
+        long maxRowCount = node instanceof Node.Exists
+                ? 1
+                : node instanceof Node.ScalarSubquery ? MAX_SCALAR_ROW_COUNT : Long.MAX_VALUE;
         // As in MySQL, EXISTS does not evaluate the select list.
         PlanNode rows =
                 node instanceof Node.Exists && query.from() != null && plan.rows() instanceof PlanNode.Project project
