@@ -1,6 +1,6 @@
 # Another migration passes the lock on a child
 
-Fixed. A model that tested the core found it: `t-core/cut-over-passes-lock-of-child`.
+Fixed. A model that tested the core found it: `cut-over-passes-lock-of-child`.
 
 While the holder of `orders WRITE, items READ` altered `orders`, an operator's migration of `items` cut over. The holder read two values of one row under its lock.
 

@@ -28,6 +28,6 @@ Models that tested the connectors and read earlier reports found these. Each fix
 
 ## A regression of the temporary names
 
-A model that tested these fixes found `t-fix5/case-rename-of-parent-key-stops-replica`. The temporary name makes a change of case a real rename, which MySQL refuses for a referenced column beside a copy. The split took a table for a parent only if a child's definition changed, and that ignores case. It now asks the catalog for children. A probe of related forms showed that a renamed operand of a generated column also cancelled the renaming statement. That statement now renames every column that it can, and leaves the others to the last one.
+A model that tested these fixes found `case-rename-of-parent-key-stops-replica`. The temporary name makes a change of case a real rename, which MySQL refuses for a referenced column beside a copy. The split took a table for a parent only if a child's definition changed, and that ignores case. It now asks the catalog for children. A probe of related forms showed that a renamed operand of a generated column also cancelled the renaming statement. That statement now renames every column that it can, and leaves the others to the last one.
 
 **Tests.** `DerivedStatementIT`, `AlterQueryTest`, `GeneratedSchemaChangeIT` and `GeneratedWayBackIT`. The two Debezium scripts use a model of its parser.

@@ -1,6 +1,6 @@
 # A dropped table stays locked
 
-Fixed. A model that tested the core found it: `t-core/dropped-table-stays-locked`.
+Fixed. A model that tested the core found it: `dropped-table-stays-locked`.
 
 After `LOCK TABLES staging WRITE; DROP TABLE staging`, another session's new table of that name was locked, and the former holder got 1100 for every other table.
 

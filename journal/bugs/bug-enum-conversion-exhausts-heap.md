@@ -1,6 +1,6 @@
 # Converting a long text to an `ENUM` ended nodes or stopped apply
 
-**Found by** a model that tested the fixes of [the memory of builds](../build-memory.md): `t-fix4/enum-conversion-exhausts-heap` and `t-fix4/enum-conversion-stalls-apply`. Release 0.3.0 has both.
+**Found by** a model that tested the fixes of [the memory of builds](../build-memory.md): `enum-conversion-exhausts-heap` and `enum-conversion-stalls-apply`. Release 0.3.0 has both.
 
 **Symptom.** During `MODIFY b ENUM(...)`, a write of 5.4 million times U+FDFA ended all nodes with `OutOfMemoryError`. With 250 labels, 10 MB of ASCII stopped writes to other tables for 13 to 21 s.
 

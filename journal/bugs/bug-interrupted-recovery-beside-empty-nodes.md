@@ -1,6 +1,6 @@
 # An interrupted recovery could not be completed once the empty nodes had joined
 
-**Found by** a model that tested the recovery fixes (`membership/interrupted-recovery-beside-empty-nodes`).
+**Found by** a model that tested the recovery fixes (`interrupted-recovery-beside-empty-nodes`).
 
 **Symptom.** The repeated command was refused, so the file kept the earlier generation. When the source later lost its disk, four intact nodes refused all requests.
 

@@ -1,6 +1,6 @@
 # A conversion to JSON gives a replica other numbers
 
-**Found by** a model that tested clients and connectors (`t-clients/json-doubles-differ-on-replica`). **Open.**
+**Found by** a model that tested clients and connectors (`json-doubles-differ-on-replica`). **Open.**
 
 **Symptom.** After `MODIFY location JSON`, 77 of 1,000 rows differed: `-9.091608338027143` in the group, `-9.091608338027145` on a replica.
 

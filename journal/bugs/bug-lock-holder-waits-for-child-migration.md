@@ -1,6 +1,6 @@
 # A lock holder's ALTER TABLE and a child's migration wait for each other
 
-Fixed. A model that tested the core found it: `t-core/lock-holder-waits-for-child-migration`.
+Fixed. A model that tested the core found it: `lock-holder-waits-for-child-migration`.
 
 The holder renamed a referenced column, whose cut-over waits for the child's migration. That one needed a third table, which the holder had locked. Neither ended.
 

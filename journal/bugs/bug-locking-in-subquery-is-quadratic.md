@@ -1,6 +1,6 @@
 # A write with IN (subquery) takes quadratic time
 
-Fixed. A model that tested the fixes of [statement waits](../statement-waits.md) found it: `t-fix2/locking-in-subquery-is-quadratic`.
+Fixed. A model that tested the fixes of [statement waits](../statement-waits.md) found it: `locking-in-subquery-is-quadratic`.
 
 A `DELETE` of 30,000 rows with `IN (subquery)` took 33 s instead of 0.6 s, when the subquery's column had 1,000 NULLs. No release had this bug.
 

@@ -1,6 +1,6 @@
 # During a rolling upgrade, `status` advised a recovery from a deposed primary
 
-**Found by** a model that tested the recovery fixes (`membership/mixed-status-advises-deposed-primary`). No release has it.
+**Found by** a model that tested the recovery fixes (`mixed-status-advises-deposed-primary`). No release has it.
 
 **Symptom.** Beside a survivor of 0.3.0, the advice named a deposed primary with a long uncommitted tail. The recovery kept 0 of 20 acknowledged rows.
 

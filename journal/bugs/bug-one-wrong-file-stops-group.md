@@ -1,6 +1,6 @@
 # A wrong `generation` on one replica kept the group down after that replica had stopped
 
-**Found by** a model that tested the recovery fixes (`membership/one-wrong-file-stops-group`). In 0.3.0 it needs a group that has been recovered or restored.
+**Found by** a model that tested the recovery fixes (`one-wrong-file-stops-group`). In 0.3.0 it needs a group that has been recovered or restored.
 
 **Symptom.** Four nodes with the right file refused writes, and no message said whose file named the generation.
 

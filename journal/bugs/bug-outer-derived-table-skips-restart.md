@@ -1,6 +1,6 @@
 # A join keeps the rows of its first table across a wait
 
-Fixed. A model that tested the fixes of [statement waits](../statement-waits.md) found it: `t-fix2/outer-derived-table-skips-restart`.
+Fixed. A model that tested the fixes of [statement waits](../statement-waits.md) found it: `outer-derived-table-skips-restart`.
 
 At `READ COMMITTED`, a write of a join began with a derived table of sums, waited for a cart, and then deleted it with the item that its holder had added.
 

@@ -1,6 +1,6 @@
 # Each `ALTER TABLE` loaded every change that had overtaken a build
 
-**Found by** a model that tested the fixes of [the memory of builds](../build-memory.md): `t-fix4/overtaking-history-exhausts-heap`.
+**Found by** a model that tested the fixes of [the memory of builds](../build-memory.md): `overtaking-history-exhausts-heap`.
 
 **Symptom.** During a postponed build of a table with 13 MB of definition, the 42nd `SET DEFAULT` ended the primary, and then its successor, with `OutOfMemoryError`.
 

@@ -1,6 +1,6 @@
 # An overtaking statement gave a replica a rounded FLOAT
 
-**Found by** a model that tested clients and connectors (`t-clients/overtaking-rounds-float-default-for-replica`).
+**Found by** a model that tested clients and connectors (`overtaking-rounds-float-default-for-replica`).
 
 **Symptom.** A rewrite added `FLOAT DEFAULT 99999.99`, and `ADD note INT` overtook it. The group's rows had 99999.99, and a replica's 100000.
 

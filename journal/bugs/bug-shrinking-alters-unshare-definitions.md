@@ -1,6 +1,6 @@
 # Changes that did not enlarge a table bypassed the budget for definitions
 
-**Found by** a model that tested the fixes of [the memory of builds](../build-memory.md): `t-fix4/shrinking-alters-unshare-definitions`.
+**Found by** a model that tested the fixes of [the memory of builds](../build-memory.md): `shrinking-alters-unshare-definitions`.
 
 **Symptom.** 50 tables had equal definitions of 13 MB, and each dropped another column. At about the 40th, both replicas ran out of memory.
 

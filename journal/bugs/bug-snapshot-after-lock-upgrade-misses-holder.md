@@ -1,6 +1,6 @@
 # A snapshot after the upgrade of a lock misses the holder's commit
 
-Fixed. A model that tested the fixes of [statement waits](../statement-waits.md) found it: `t-fix2/snapshot-after-lock-upgrade-misses-holder`.
+Fixed. A model that tested the fixes of [statement waits](../statement-waits.md) found it: `snapshot-after-lock-upgrade-misses-holder`.
 
 Two transactions each inserted an item of one order. One then set the order's total from a subquery, waited for the other, and stored a sum without the other's item.
 

@@ -1,6 +1,6 @@
 # A wait behind a queued writer restarts nothing
 
-Fixed. A model that tested the fixes of [statement waits](../statement-waits.md) found it: `t-fix2/wait-behind-queued-writer-skips-restart`.
+Fixed. A model that tested the fixes of [statement waits](../statement-waits.md) found it: `wait-behind-queued-writer-skips-restart`.
 
 A statement read its snapshot, waited behind a writer that had priority for a row, and overwrote that writer's total.
 

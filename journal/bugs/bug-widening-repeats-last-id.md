@@ -1,6 +1,6 @@
 # Widening an exhausted AUTO_INCREMENT column repeats its last id
 
-Fixed. A model that tested the core found it: `t-core/widening-repeats-last-id`.
+Fixed. A model that tested the core found it: `widening-repeats-last-id`.
 
 The transaction with the maximum of an `INT` was open during `MODIFY id BIGINT`. The next upsert generated that id again, and overwrote the row.
 

@@ -11,8 +11,17 @@ Models that had written none of the code tested release archives, as separate pr
 | Fixes of waits, derived tables and SQL memory | 5, of which 2 came with the fixes | 160 metadata changes; 24,400 comparisons of foreign keys |
 | Fixes of recovery and connectors | 3, of which 2 came with the fixes | 49 faults during and after a rolling upgrade; a history of 531,000 operations; equal binary logs of both releases after 244 DDL statements |
 | Fixes of build memory | 4, of which 1 came with a fix | Retries and reverts after restarts |
+| Later fixes of locks, the archive and derived statements | 3, all of which came with the fixes | 27,000 random operations with foreign keys; 15 schedules of table locks beside DDL |
+
+No tester has tried the corrections that followed the last three rows, or the fixes of related tables' cut-overs, renames, deleted rows and rollout pauses.
 
 No tester covered power loss, full disks, partitions of the HTTP ports or between a router and a node, cursors across a failover, rollouts across restores, or peak load.
+
+## The scripts of the 88 known bugs
+
+Each ran once on 0aebdb22, and 81 exited with 0. These exited with 1: `connection-limit-hides-primary-from-router`, `replay-exceeds-work-directory`, `known-a8-no-defaults-source-is-writable`,
+`failed-keyspace-creation-stops-node-later`, `wide-row-stops-replica`, `cancelled-numbering-prevents-overtaking`, and `way-back-filter-lost-at-restart`, which types the manual's former statements.
+The fix of `child-insert-locks-whole-parent-row` was undone afterwards. The scripts of bugs that earlier releases had fixed were not run.
 
 ## Changed tests
 
@@ -23,6 +32,9 @@ No tester covered power loss, full disks, partitions of the HTTP ports or betwee
 | `JoinPlanTest` | One plan has two lookups instead of a range. | Right and as strict |
 | `RestorePlannerTest` | `latest` among several generations is refused. | As strict |
 | `RollingUpgradeIT` | Starts from 0.3.0; two tests of a running 0.2.0 are deleted. | **Coverage fell:** the code for 0.2.0 remains without them, and no case shows a behavior that waits for version 5. |
+| `RollingUpgradeIT`, after a failure | Its wait for 10,000 entries passed at 2,005 when no node answered in time, so the emptied node needed no snapshot. It now needs five answers. | REVIEW1 |
+| `FalseDeadlockTest` | One case is an expected failure, since its fix was undone. | REVIEW2 |
+| `LargeTransactionHeapTest` | Its histogram moved to `LiveObjects`. | REVIEW3 |
 | `AlterQueryTest` | Expects `RENAME COLUMN`, in the same order. | None |
 | `FaultBenchIT` | The text of one seeded defect follows a new signature. | None |
 | The script `operator/way-back-filter-lost-at-restart` | A copy adds the manual's new line in the option file; the original types the former statements and exits with 1. | As strict; the copy fails on 0.3.0. |
@@ -39,4 +51,5 @@ Seen once or read, and not fixed:
 - `ADD FOREIGN KEY` under `foreign_key_checks=0` holds no parent. The check compares no `AUTO_INCREMENT` counters.
 - A node that is erased during a repair served the rejected copy for 1 s. `node remove` of a node that the file has moved removes nothing.
 - `archive enable` without `--retention` returns to 7 days and prunes at once. A new group with an earlier group's name shares its archive. A clock conflict that is seen during an outage of the archive is lost at a failover.
+- `MODIFY ... JSON` accepts the number `0e400`, at which a replica stops. `SHOW MIGRATIONS` takes seconds with very large definitions.
 - A recording of `foreign-key-definitions.sql` on MySQL 8.4.2 gave 1452 for a statement that the file has as successful.

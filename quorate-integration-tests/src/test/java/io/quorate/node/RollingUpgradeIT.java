@@ -126,7 +126,10 @@ class RollingUpgradeIT {
         waitUntil(
                 "an empty node needs a snapshot",
                 () -> admin.readGroup().listStatuses().stream()
-                        .allMatch(status -> status.appliedIndex() > ReplicationSettings.DEFAULT.maxPromotionBacklog()));
+                                .filter(status ->
+                                        status.appliedIndex() > ReplicationSettings.DEFAULT.maxPromotionBacklog())
+                                .count()
+                        == 5);
         promoteNode("g1-n5");
         admin.startPostponedMigration("old-primary", rewrite, ROW_COUNT / 10);
         upgradeProcess("g1-n1");
