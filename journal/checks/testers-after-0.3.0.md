@@ -32,11 +32,11 @@ The fix of `child-insert-locks-whole-parent-row` was undone afterwards. The scri
 | `JoinPlanTest` | One plan has two lookups instead of a range. | Right and as strict |
 | `RestorePlannerTest` | `latest` among several generations is refused. | As strict |
 | `RollingUpgradeIT` | Starts from 0.3.0; two tests of a running 0.2.0 are deleted. | **Coverage fell:** the code for 0.2.0 remains without them, and no case shows a behavior that waits for version 5. |
-| `RollingUpgradeIT`, after a failure | Its wait for 10,000 entries passed at 2,005 when no node answered in time, so the emptied node needed no snapshot. It now needs five answers. | REVIEW1 |
-| `FalseDeadlockTest` | One case is an expected failure, since its fix was undone. | REVIEW2 |
-| `LargeTransactionHeapTest` | Its histogram moved to `LiveObjects`. | REVIEW3 |
-| `AlterQueryTest` | Expects `RENAME COLUMN`, in the same order. | None |
-| `FaultBenchIT` | The text of one seeded defect follows a new signature. | None |
+| `RollingUpgradeIT`, after a failure | Its wait for 10,000 entries passed at 2,005 when no node answered in time, so the emptied node needed no snapshot. It now needs five answers. | Right and stricter |
+| `FalseDeadlockTest` | One case is an expected failure, since its fix was undone. | It wraps only the right value, and now excludes other errors. |
+| `LargeTransactionHeapTest` | Its histogram moved to `LiveObjects`. | As strict, now that an unreadable histogram fails again |
+| `AlterQueryTest` | Expects `RENAME COLUMN`, in the same order. | Right and as strict |
+| `FaultBenchIT` | The text of one seeded defect follows a new signature. | Right and as strict |
 | The script `operator/way-back-filter-lost-at-restart` | A copy adds the manual's new line in the option file; the original types the former statements and exits with 1. | As strict; the copy fails on 0.3.0. |
 
 ## Leads

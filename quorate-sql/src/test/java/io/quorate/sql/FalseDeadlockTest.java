@@ -60,6 +60,7 @@ class FalseDeadlockTest extends EngineTestBase {
 
         assertThat(getSummary(deletion)).isEqualTo("ok 1");
         assertThat(first.execute("SELECT COUNT(*) FROM child")).isEqualTo("0");
+        assertThat(reply).isIn("ok 1", "error 1205");
         ExpectedFailure.assertStillFails(
                 "bug-child-insert-locks-whole-parent-row",
                 () -> assertThat(reply).isEqualTo("ok 1"));

@@ -1,5 +1,7 @@
 package io.quorate.sql;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import javax.management.JMException;
@@ -10,7 +12,9 @@ final class LiveObjects {
     private LiveObjects() {}
 
     static long countAll() throws JMException {
-        return countInstances("Total");
+        long count = countInstances("Total");
+        assertThat(count).isPositive();
+        return count;
     }
 
     static long countInstances(Class<?> type) throws JMException {
