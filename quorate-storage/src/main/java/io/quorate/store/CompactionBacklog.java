@@ -34,13 +34,13 @@ public record CompactionBacklog(long pendingBytes, int level0FileCount, long lev
         return new CompactionBacklog(pendingBytes, level0FileCount, level0CompactionBytes);
     }
 
-    /** Returns the largest {@link Keyspace#countUnmergedLevel0Files}, which is cheap to read. */
-    static int countUnmergedLevel0Files(Database database) {
+    /** Returns the largest {@link Keyspace#countLevel0Files}, which is cheap to read. */
+    static int countLevel0Files(Database database) {
         int maxFileCount = 0;
         for (Keyspace keyspace : database.getKeyspaces().listColumnFamilies()) {
             if (keyspace.tryRetain()) {
                 try {
-                    maxFileCount = Math.max(maxFileCount, keyspace.countUnmergedLevel0Files());
+                    maxFileCount = Math.max(maxFileCount, keyspace.countLevel0Files());
                 } finally {
                     keyspace.release();
                 }

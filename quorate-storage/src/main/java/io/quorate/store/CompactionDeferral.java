@@ -3,14 +3,14 @@ package io.quorate.store;
 import io.quorate.base.PeriodicTask;
 import io.quorate.platform.FileDeleter;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Replaces the leveled compactions of a migration's keyspaces by the cheaper merges of a {@link Level0Merger}, within
- * bounds (journal/migration-compactions.md). A keyspace that is dropped first is never compacted. The caller holds
- * references to the keyspaces. Thread-safe.
+ * Replaces the leveled compactions of a migration's keyspaces by the cheaper ones of a {@link TieredMerger}, and bounds
+ * the space of their superseded entries (journal/sustained-compaction.md). The caller holds references to the keyspaces.
+ * Thread-safe.
  */
 public final class CompactionDeferral implements AutoCloseable {
     private static final Duration UPDATE_INTERVAL = Duration.ofMillis(500);
@@ -19,24 +19,20 @@ public final class CompactionDeferral implements AutoCloseable {
      * All levels above the last may together hold this share of the source's last levels. Leveled compaction leaves 11%
      * in each layout, and a node's files must stay within 2.3 times the table.
      */
-    private static final double MAX_UPPER_LEVEL_SHARE = 0.28;
+    static final double MAX_UPPER_LEVEL_SHARE = 0.28;
 
     private final List<Keyspace> sourceKeyspaces;
-    private final List<Keyspace> keyspaces;
-    private final List<Level0Merger> mergers;
-    private final BooleanSupplier isThrottled;
+    private final List<TieredMerger> mergers;
+    private volatile @Nullable TieredMerger reclaimingMerger;
     private @Nullable PeriodicTask task;
 
-    CompactionDeferral(
-            Store store, List<Keyspace> sourceKeyspaces, List<Keyspace> candidates, BooleanSupplier isThrottled) {
+    CompactionDeferral(Store store, List<Keyspace> sourceKeyspaces, List<Keyspace> candidates) {
         this.sourceKeyspaces = sourceKeyspaces;
-        keyspaces = candidates.stream()
+        RocksOptions options = store.getGeneration().database().getOptions();
+        mergers = candidates.stream()
                 .filter(keyspace -> !keyspace.isShared())
                 .distinct()
-                .toList();
-        this.isThrottled = isThrottled;
-        mergers = keyspaces.stream()
-                .map(keyspace -> new Level0Merger(keyspace, store.getMaintenance(), this::hasSpaceForRun))
+                .map(keyspace -> new TieredMerger(keyspace, store.getMaintenance(), options))
                 .toList();
     }
 
@@ -44,11 +40,9 @@ public final class CompactionDeferral implements AutoCloseable {
      * Defers nothing if the source is too small for its compactions to matter.
      *
      * @param sourceKeyspaces the source's rows, followed by any of its indexes. Their size bounds the space for runs.
-     * @param isThrottled whether the build lasts too long to gain. Nothing is deferred then, because each cycle ends in a burst.
      */
-    public static CompactionDeferral start(
-            Store store, List<Keyspace> sourceKeyspaces, List<Keyspace> keyspaces, BooleanSupplier isThrottled) {
-        CompactionDeferral deferral = new CompactionDeferral(store, sourceKeyspaces, keyspaces, isThrottled);
+    public static CompactionDeferral start(Store store, List<Keyspace> sourceKeyspaces, List<Keyspace> keyspaces) {
+        CompactionDeferral deferral = new CompactionDeferral(store, sourceKeyspaces, keyspaces);
         Keyspace rows = sourceKeyspaces.getFirst();
         if (rows.getFileBytes() > store.getGeneration().database().getOptions().getBaseLevelBytes()) {
             deferral.startUpdates();
@@ -62,19 +56,37 @@ public final class CompactionDeferral implements AutoCloseable {
         task = PeriodicTask.start("defer compactions", UPDATE_INTERVAL, update);
     }
 
-    private boolean hasSpaceForRun() {
-        long upperLevelBytes = keyspaces.stream()
-                .mapToLong(keyspace -> keyspace.getFileBytes() - keyspace.getLastLevelBytes())
-                .sum();
-        long sourceBytes =
-                sourceKeyspaces.stream().mapToLong(Keyspace::getLastLevelBytes).sum();
-        return upperLevelBytes <= MAX_UPPER_LEVEL_SHARE * sourceBytes;
-    }
-
     /** Nothing is deferred while {@code isSpaceLow}. */
     void updateKeyspaces(boolean isSpaceLow) {
-        boolean mustCompact = isSpaceLow || isThrottled.getAsBoolean();
-        mergers.forEach(merger -> merger.updateKeyspace(mustCompact));
+        reclaimingMerger = findReclaimingMerger();
+        mergers.forEach(merger -> merger.updateKeyspace(isSpaceLow, () -> merger.equals(reclaimingMerger)));
+    }
+
+    /**
+     * Returns null while the upper levels are within their bound, and otherwise the merger that frees the most for each
+     * byte that it rewrites. Level 0 is not counted, because its size does not grow with the time.
+     */
+    private @Nullable TieredMerger findReclaimingMerger() {
+        long totalUpperBytes = 0;
+        double maxShare = 0;
+        TieredMerger selected = null;
+        for (TieredMerger merger : mergers) {
+            long[] levelBytes = merger.getKeyspace().measureLevelBytes();
+            long lastLevelBytes = levelBytes[levelBytes.length - 1];
+            long tierBytes = Arrays.stream(levelBytes, 1, levelBytes.length - 1).sum();
+            long upperBytes = tierBytes == 0 ? 0 : tierBytes + merger.getDeletedBytes();
+            totalUpperBytes += upperBytes;
+            double share = (double) upperBytes / Math.max(1, lastLevelBytes);
+            if (share > maxShare && merger.isActive()) {
+                maxShare = share;
+                selected = merger;
+            }
+        }
+        long sourceBytes = sourceKeyspaces.stream()
+                .map(Keyspace::measureLevelBytes)
+                .mapToLong(levelBytes -> levelBytes[levelBytes.length - 1])
+                .sum();
+        return totalUpperBytes > MAX_UPPER_LEVEL_SHARE * sourceBytes ? selected : null;
     }
 
     @Override
@@ -82,6 +94,6 @@ public final class CompactionDeferral implements AutoCloseable {
         if (task != null) {
             task.close();
         }
-        mergers.forEach(Level0Merger::close);
+        mergers.forEach(TieredMerger::close);
     }
 }

@@ -10,8 +10,10 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.MutableColumnFamilyOptions;
@@ -47,7 +49,6 @@ public final class Keyspace extends ReferenceCounted {
     private volatile long cachedSinceSequence = NOT_CACHED;
 
     private volatile @Nullable InheritedRows inheritedRows;
-    private volatile int mergedRunCount;
     private final LongAdder scanCount = new LongAdder();
 
     Keyspace(Database database, KeyspaceName name, ColumnFamilyHandle handle) {
@@ -191,12 +192,14 @@ public final class Keyspace extends ReferenceCounted {
         return readProperty("rocksdb.live-sst-files-size");
     }
 
-    /** Unlike the column family's metadata, the statistics create no Java object for each file. */
-    long getLastLevelBytes() {
+    /** Returns the size of each level. Unlike the column family's metadata, the statistics create no Java object for each file. */
+    long[] measureLevelBytes() {
         try {
-            String name = "compaction.L%d.SizeBytes".formatted(getRocksDb().numberLevels(handle) - 1);
-            return (long) Double.parseDouble(
-                    getRocksDb().getMapProperty(handle, "rocksdb.cfstats").getOrDefault(name, "0"));
+            Map<String, String> statistics = getRocksDb().getMapProperty(handle, "rocksdb.cfstats");
+            return IntStream.range(0, getRocksDb().numberLevels(handle))
+                    .mapToLong(level -> (long)
+                            Double.parseDouble(statistics.getOrDefault("compaction.L" + level + ".SizeBytes", "0")))
+                    .toArray();
         } catch (RocksDBException e) {
             throw new StoreException("cannot read the statistics of " + this, e);
         }
@@ -244,15 +247,6 @@ public final class Keyspace extends ReferenceCounted {
 
     int countLevel0Files() {
         return Integer.parseInt(readTextProperty("rocksdb.num-files-at-level0"));
-    }
-
-    /** Omits the sorted runs that a {@link Level0Merger} keeps there, which are no backlog. */
-    int countUnmergedLevel0Files() {
-        return countLevel0Files() - mergedRunCount;
-    }
-
-    void setMergedRunCount(int runCount) {
-        mergedRunCount = runCount;
     }
 
     /** Counts a read of a key range, which seeks in every sorted run. */

@@ -12,6 +12,7 @@ import org.rocksdb.Cache;
 import org.rocksdb.ChecksumType;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompactionOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.DataBlockIndexType;
@@ -45,6 +46,8 @@ final class RocksOptions implements AutoCloseable {
 
     /** The disk reserve must cover a compaction of this many files. */
     private static final int MAX_COMPACTION_FILE_COUNT = 10;
+
+    private static final CompressionType COMPRESSION = CompressionType.LZ4_COMPRESSION;
 
     private static final long UNREACHABLE_FILE_BYTES = 1L << 61;
 
@@ -136,7 +139,7 @@ final class RocksOptions implements AutoCloseable {
                 .setArenaBlockSize(memtableBytes / 256)
                 .setMaxWriteBufferNumber(8)
                 // Migrations wait for flushes, whose files are soon rewritten. The last type covers all other levels.
-                .setCompressionPerLevel(List.of(CompressionType.NO_COMPRESSION, CompressionType.LZ4_COMPRESSION))
+                .setCompressionPerLevel(List.of(CompressionType.NO_COMPRESSION, COMPRESSION))
                 .setMaxBytesForLevelBase(options.baseLevelBytes())
                 .setTargetFileSizeBase(options.fileBytes())
                 .setOptimizeFiltersForHits(true)
@@ -180,6 +183,21 @@ final class RocksOptions implements AutoCloseable {
 
     long getBaseLevelBytes() {
         return keyspaceOptions.maxBytesForLevelBase();
+    }
+
+    /** Returns the target for the input of one compaction. */
+    long getMaxCompactionBytes() {
+        return keyspaceOptions.maxCompactionBytes();
+    }
+
+    /**
+     * Returns the options of a manual compaction into a level below 0. The caller closes them. The files of a tier are
+     * smaller, because each step of a merge rewrites those at the ends of its key range again.
+     */
+    CompactionOptions createCompactionOptions(boolean isLastLevel) {
+        return new CompactionOptions()
+                .setCompression(COMPRESSION)
+                .setOutputFileSizeLimit(keyspaceOptions.targetFileSizeBase() / (isLastLevel ? 1 : 2));
     }
 
     boolean opensFilesLazily() {

@@ -5,12 +5,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.rocksdb.LevelMetaData;
 import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.MutableColumnFamilyOptions.MutableColumnFamilyOptionsBuilder;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.SstFileMetaData;
 
 /**
  * Returns the space of deleted rows to the file system. RocksDB otherwise compacts only as more data arrives, which a
@@ -38,7 +36,10 @@ public final class TombstoneCompactor {
         for (Keyspace keyspace : keyspaces) {
             if (keyspace.tryRetain()) {
                 try {
-                    adjustOptions(keyspace, estimateDeletedBytes(keyspace) > minFreedBytes, maxStepBytes);
+                    adjustOptions(
+                            keyspace,
+                            TreeShape.readShape(keyspace).estimateDeletedBytes() > minFreedBytes,
+                            maxStepBytes);
                 } catch (RocksDBException e) {
                     throw new StoreException("cannot compact the deleted rows of " + keyspace, e);
                 } finally {
@@ -73,23 +74,5 @@ public final class TombstoneCompactor {
                 .setTtl(ttlSeconds)
                 .setMaxCompactionBytes(maxStepBytes)
                 .build();
-    }
-
-    /** Ignores the last level, whose tombstones RocksDB removes once no snapshot needs them. */
-    private static long estimateDeletedBytes(Keyspace keyspace) {
-        List<LevelMetaData> levels = keyspace.getRocksDb()
-                .getColumnFamilyMetaData(keyspace.getHandle())
-                .levels();
-        long fileBytes = 0;
-        long valueCount = 0;
-        long tombstoneCount = 0;
-        for (LevelMetaData level : levels) {
-            for (SstFileMetaData file : level.files()) {
-                fileBytes += file.size();
-                valueCount += file.numEntries() - file.numDeletions();
-                tombstoneCount += level.level() < levels.size() - 1 ? file.numDeletions() : 0;
-            }
-        }
-        return tombstoneCount * Math.ceilDiv(fileBytes, Math.max(1, valueCount));
     }
 }

@@ -29,7 +29,7 @@ public final class WriteRateControl implements AutoCloseable {
         }
         try {
             RocksOptions options = database.getOptions();
-            int level0FileCount = CompactionBacklog.countUnmergedLevel0Files(database);
+            int level0FileCount = CompactionBacklog.countLevel0Files(database);
             CompactionPacer.Interval interval = new CompactionPacer.Interval(
                     lengthNanos,
                     database.getWriter().takeWrittenBytes(),

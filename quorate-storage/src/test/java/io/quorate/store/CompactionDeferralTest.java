@@ -14,7 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CompactionDeferralTest {
-    private static final int DEFERRED_FILE_COUNT = Level0Merger.FILES_PER_RUN - 1;
+    private static final int DEFERRED_FILE_COUNT = MergePlanner.LEVEL_0_FILE_COUNT - 1;
     private static final long INTERVAL_NANOS = 100_000_000;
     private static final long SYNC_NANOS = 500_000;
 
@@ -30,7 +30,7 @@ class CompactionDeferralTest {
         try (ReadView view = fixture.getStore().openReadView()) {
             rows = view.getKeyspace(fixture.getTable().primaryKey().keyspaceId());
         }
-        deferral = new CompactionDeferral(fixture.getStore(), List.of(rows), List.of(rows), () -> false);
+        deferral = new CompactionDeferral(fixture.getStore(), List.of(rows), List.of(rows));
         deferral.updateKeyspaces(false);
         flushFiles(DEFERRED_FILE_COUNT);
     }
@@ -42,7 +42,7 @@ class CompactionDeferralTest {
     }
 
     @Test
-    void compactsAtTwiceTheUsualFileCountAndThenDefersAgain() {
+    void mergesAtMoreThanTheUsualFileCountAndThenDefersAgain() {
         assertThat(rows.countLevel0Files()).isEqualTo(DEFERRED_FILE_COUNT);
 
         flushFiles(1);
@@ -67,6 +67,9 @@ class CompactionDeferralTest {
     @Test
     void limitsCompactionsAndBulkWritesUnlessSpaceIsLowOrTheControlIsClosed() {
         WriteRateControl control = new WriteRateControl(fixture.getStore());
+        for (int index = 0; index < 2; index++) {
+            flushFile();
+        }
 
         assertThat(control.finishInterval(INTERVAL_NANOS, SYNC_NANOS, true, false))
                 .isLessThan(64 << 20);
@@ -94,11 +97,15 @@ class CompactionDeferralTest {
 
     private void flushFiles(int fileCount) {
         for (int index = 0; index < fileCount; index++) {
-            byte[] previous = row;
-            row = fixture.encodeRow(1, 1, "revision " + revision++);
-            fixture.changeRow(previous, row);
-            fixture.getStore().flush();
+            flushFile();
             deferral.updateKeyspaces(false);
         }
+    }
+
+    private void flushFile() {
+        byte[] previous = row;
+        row = fixture.encodeRow(1, 1, "revision " + revision++);
+        fixture.changeRow(previous, row);
+        fixture.getStore().flush();
     }
 }

@@ -66,8 +66,7 @@ record ShadowKeyspaces(
                 environment.store(),
                 sourceKeyspaces,
                 Stream.concat(served, parts.stream().filter(listWritten()::contains))
-                        .toList(),
-                () -> environment.throttle().getMaxRowsPerSecond() > 0);
+                        .toList());
     }
 
     @Override

@@ -1,7 +1,7 @@
 package io.quorate.store;
 
-import static io.quorate.store.Level0Merger.FILES_PER_RUN;
-import static io.quorate.store.Level0Merger.MAX_RUN_COUNT;
+import static io.quorate.store.MergePlanner.LEVEL_0_FILE_COUNT;
+import static io.quorate.store.TreeModel.LAST_LEVEL;
 import static io.quorate.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -22,14 +23,14 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rocksdb.RocksDBException;
 
-class Level0MergerTest {
+class TieredMergerTest {
     private static final int ROW_COUNT = 4000;
 
     private final SplittableRandom random = new SplittableRandom(1);
     private final Map<Integer, byte[]> rowsById = new HashMap<>();
     private StoreFixture fixture;
     private Keyspace rows;
-    private Level0Merger merger;
+    private TieredMerger merger;
     private int flushCount;
 
     @BeforeEach
@@ -39,8 +40,11 @@ class Level0MergerTest {
         changeRows(0, ROW_COUNT, false);
         fixture.getStore().flush();
         rows.getRocksDb().compactRange(rows.getHandle());
-        merger = new Level0Merger(rows, fixture.getStore().getMaintenance(), () -> true);
-        merger.updateKeyspace(false);
+        merger = new TieredMerger(
+                rows,
+                fixture.getStore().getMaintenance(),
+                fixture.getStore().getGeneration().database().getOptions());
+        merger.updateKeyspace(false, () -> false);
     }
 
     @AfterEach
@@ -50,24 +54,29 @@ class Level0MergerTest {
     }
 
     @Test
-    void mergesEachGroupOfFilesOnceUntilTheRunsReachTheirLimit() throws RocksDBException {
-        for (int runCount = 1; runCount <= MAX_RUN_COUNT; runCount++) {
-            flushAndMergeGroup(runCount);
+    void fillsTheFreeLevelsFromTheDeepestAndThenMergesThem() {
+        List<String> lastLevel = listFileNames(LAST_LEVEL);
+        for (int runCount = 1; runCount < LAST_LEVEL; runCount++) {
+            flushAndMergeGroup();
+            assertThat(listOccupiedLevels())
+                    .containsExactlyElementsOf(IntStream.rangeClosed(LAST_LEVEL - runCount, LAST_LEVEL)
+                            .boxed()
+                            .toList());
         }
 
-        flushFiles(FILES_PER_RUN, 2);
-        merger.updateKeyspace(false);
+        flushAndMergeGroup();
 
-        waitForCompaction();
-        assertThat(rows.countUnmergedLevel0Files()).isEqualTo(rows.countLevel0Files());
+        assertThat(listOccupiedLevels()).containsExactly(LAST_LEVEL - 1, LAST_LEVEL);
+        assertThat(listFileNames(LAST_LEVEL)).isEqualTo(lastLevel);
     }
 
     @Test
     void keepsUpdatesAndDeletionsOfTheLastLevelThroughMergesAndACrash() {
-        for (int runCount = 1; runCount <= 3; runCount++) {
-            flushFiles(FILES_PER_RUN, 2);
+        for (int group = 0; group < 8; group++) {
+            flushFiles(LEVEL_0_FILE_COUNT, 2);
             List<String> expectedRows = fixture.readRows();
-            mergeGroup(runCount);
+            runStep(false);
+            assertThat(rows.countLevel0Files()).isZero();
             assertThat(fixture.readRows()).hasSize(rowsById.size()).isEqualTo(expectedRows);
         }
         List<String> expectedRows = fixture.readRows();
@@ -79,60 +88,57 @@ class Level0MergerTest {
     }
 
     @Test
-    void resumesCompactionsWhenLevel0ExceedsATenthOfTheLastLevelAndThenMergesAgain() {
-        flushFiles(FILES_PER_RUN, ROW_COUNT / 32);
-        merger.updateKeyspace(false);
-        waitUntil("level 0 is empty", () -> rows.countLevel0Files() == 0);
+    void reclaimsUntilOnlyTheLastLevelIsLeftAndThenLeavesTheKeyspaceToRocksDb() throws RocksDBException {
+        flushAndMergeGroup();
+        flushAndMergeGroup();
+        List<String> expectedRows = fixture.readRows();
 
-        merger.updateKeyspace(false);
-        flushAndMergeGroup(1);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"false, 1", "true, 0"})
-    void deferralKeepsRunsOnlyWithinItsSpace(boolean hasSmallSource, int expectedFileCount) {
-        Store store = fixture.getStore();
-        // The last level of this index is at most a twentieth of that of the rows.
-        Keyspace source = hasSmallSource ? findKeyspace(1) : rows;
-        merger.close();
-        try (CompactionDeferral deferral = new CompactionDeferral(store, List.of(source), List.of(rows), () -> false)) {
-            deferral.updateKeyspaces(false);
-            flushFiles(1, ROW_COUNT / 16);
-            flushFiles(FILES_PER_RUN - 1, 2);
-
-            deferral.updateKeyspaces(false);
-
-            waitUntil("level 0 is merged or compacted", () -> rows.countUnmergedLevel0Files() == 0);
-            assertThat(rows.countLevel0Files()).isEqualTo(expectedFileCount);
+        for (int step = 0; step < 2 && listOccupiedLevels().size() > 1; step++) {
+            runStep(true);
         }
+
+        assertThat(listOccupiedLevels()).containsExactly(LAST_LEVEL);
+        assertThat(areCompactionsSuspended()).isTrue();
+        assertThat(fixture.readRows()).isEqualTo(expectedRows);
+        runStep(true);
+        assertThat(areCompactionsSuspended()).isFalse();
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void deferralSuspendsNothingForAThrottledBuild(boolean isThrottled) throws RocksDBException {
+    @CsvSource({"10, false, true", "40, false, false", "40, true, false"})
+    void deferralKeepsTiersOnlyWithinTheirSpace(int changedPercent, boolean deletes, boolean expectsTier)
+            throws RocksDBException {
         merger.close();
-        try (CompactionDeferral deferral =
-                new CompactionDeferral(fixture.getStore(), List.of(rows), List.of(rows), () -> isThrottled)) {
+        try (CompactionDeferral deferral = new CompactionDeferral(fixture.getStore(), List.of(rows), List.of(rows))) {
             deferral.updateKeyspaces(false);
+            changeRows(2, ROW_COUNT * changedPercent / 100, deletes);
+            flushFiles(LEVEL_0_FILE_COUNT, 2);
 
-            assertThat(areCompactionsSuspended()).isEqualTo(!isThrottled);
+            for (int update = 0; update < 3; update++) {
+                deferral.updateKeyspaces(false);
+                waitForStep();
+            }
+
+            assertThat(listOccupiedLevels())
+                    .isEqualTo(expectsTier ? List.of(LAST_LEVEL - 1, LAST_LEVEL) : List.of(LAST_LEVEL));
+            assertThat(areCompactionsSuspended()).isTrue();
         }
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void leavesAKeyspaceToRocksDbWhileItIsScannedOften(boolean usesLookups) throws RocksDBException {
-        scanRows(Level0Merger.MAX_SCANS_PER_UPDATE, usesLookups);
-        merger.updateKeyspace(false);
+        scanRows(TieredMerger.MAX_SCANS_PER_UPDATE, usesLookups);
+        merger.updateKeyspace(false, () -> false);
         assertThat(areCompactionsSuspended()).isTrue();
 
-        scanRows(Level0Merger.MAX_SCANS_PER_UPDATE + 1, usesLookups);
-        for (int update = 0; update < Level0Merger.UPDATES_AFTER_SCANS; update++) {
-            merger.updateKeyspace(false);
+        scanRows(TieredMerger.MAX_SCANS_PER_UPDATE + 1, usesLookups);
+        for (int update = 0; update <= TieredMerger.LEVELED_UPDATE_COUNT; update++) {
+            merger.updateKeyspace(false, () -> false);
             assertThat(areCompactionsSuspended()).isFalse();
         }
 
-        merger.updateKeyspace(false);
+        merger.updateKeyspace(false, () -> false);
         assertThat(areCompactionsSuspended()).isTrue();
     }
 
@@ -141,9 +147,9 @@ class Level0MergerTest {
         CompletableFuture<Void> release = new CompletableFuture<>();
         fixture.getStore().getMaintenance().scheduleMerge(rows, release::join);
         try {
-            for (int group = 0; group < 2; group++) {
-                flushFiles(FILES_PER_RUN, 2);
-                merger.updateKeyspace(false);
+            for (int file = 0; file < TieredMerger.MAX_LEVEL_0_FILE_COUNT; file++) {
+                flushFiles(1, 2);
+                merger.updateKeyspace(false, () -> false);
             }
 
             waitForCompaction();
@@ -155,13 +161,10 @@ class Level0MergerTest {
     @Test
     void resumesCompactionsWhenAMergeIsRefused() throws RocksDBException {
         RocksOptions options = fixture.getStore().getGeneration().database().getOptions();
-        flushFiles(FILES_PER_RUN, 2);
+        flushFiles(LEVEL_0_FILE_COUNT, 2);
         options.setTotalFileLimit(0);
-        merger.updateKeyspace(false);
-        CompletableFuture<Void> mergeEnd = new CompletableFuture<>();
-        fixture.getStore().getMaintenance().scheduleMerge(rows, () -> mergeEnd.complete(null));
-        mergeEnd.join();
-        assertThat(rows.countLevel0Files()).isEqualTo(FILES_PER_RUN);
+        runStep(false);
+        assertThat(rows.countLevel0Files()).isEqualTo(LEVEL_0_FILE_COUNT);
 
         options.removeTotalFileLimit();
 
@@ -170,10 +173,10 @@ class Level0MergerTest {
 
     @Test
     void storeClosesAndReopensDuringAMerge() {
-        flushFiles(FILES_PER_RUN, 2);
+        flushFiles(LEVEL_0_FILE_COUNT, 2);
         List<String> expectedRows = fixture.readRows();
 
-        merger.updateKeyspace(false);
+        merger.updateKeyspace(false, () -> false);
         merger.close();
         fixture.crashAndReopen();
 
@@ -210,16 +213,35 @@ class Level0MergerTest {
         waitUntil("level 0 is compacted", () -> rows.countLevel0Files() <= 1);
     }
 
-    private void flushAndMergeGroup(int expectedRunCount) {
-        flushFiles(FILES_PER_RUN, 2);
-        mergeGroup(expectedRunCount);
+    private void flushAndMergeGroup() {
+        // Each group has other rows, so that a merged level is as large as its inputs.
+        changeRows(2 + flushCount * 20, 100, false);
+        flushFiles(LEVEL_0_FILE_COUNT, 2);
+        runStep(false);
     }
 
-    private void mergeGroup(int expectedRunCount) {
-        merger.updateKeyspace(false);
-        waitUntil(
-                "level 0 has only merged runs",
-                () -> rows.countLevel0Files() == expectedRunCount && rows.countUnmergedLevel0Files() == 0);
+    private void runStep(boolean mustReclaim) {
+        merger.updateKeyspace(false, () -> mustReclaim);
+        waitForStep();
+    }
+
+    private void waitForStep() {
+        CompletableFuture<Void> stepEnd = new CompletableFuture<>();
+        fixture.getStore().getMaintenance().scheduleMerge(rows, () -> stepEnd.complete(null));
+        stepEnd.join();
+    }
+
+    private List<Integer> listOccupiedLevels() {
+        return IntStream.rangeClosed(0, LAST_LEVEL)
+                .filter(level -> !listFileNames(level).isEmpty())
+                .boxed()
+                .toList();
+    }
+
+    private List<String> listFileNames(int level) {
+        return TreeShape.readShape(rows).levels().get(level).stream()
+                .map(TreeShape.File::name)
+                .toList();
     }
 
     /** Each file updates the first {@code rowsPerFile} rows, and deletes another one. */

@@ -1,0 +1,179 @@
+package io.quorate.store;
+
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.CompactionOptions;
+import org.rocksdb.MutableColumnFamilyOptions;
+import org.rocksdb.RocksDBException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Suspends RocksDB's compactions of one keyspace, and runs the steps of a {@link MergePlanner} instead. RocksDB takes over
+ * while space is low or the merges fail or fall behind, and while clients scan the keyspace often, because no filter
+ * spares a scan its seek in each sorted run. The caller holds a reference to the keyspace until {@link #close} returns.
+ * Thread-safe.
+ */
+final class TieredMerger implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(TieredMerger.class);
+
+    /** Merges that fall this far behind the flushes are left to RocksDB's threads. */
+    static final int MAX_LEVEL_0_FILE_COUNT = 20;
+
+    /** From about 250 scans a second, the seeks in the additional runs cost more than the compactions. */
+    static final int MAX_SCANS_PER_UPDATE = 125;
+
+    /** About a minute. Each change of the state makes RocksDB write the options of all keyspaces. */
+    static final int LEVELED_UPDATE_COUNT = 120;
+
+    private enum Outcome {
+        CHANGED,
+        NOTHING_DUE,
+        FAILED
+    }
+
+    private final Keyspace keyspace;
+    private final KeyspaceMaintenance maintenance;
+    private final RocksOptions options;
+
+    /** Only the merge thread uses the planner, which is null while RocksDB compacts. */
+    private @Nullable MergePlanner planner;
+
+    private long lastScanCount;
+    private int remainingLeveledUpdateCount;
+    private boolean isMerging;
+    private boolean hasChanged;
+    private boolean isClosed;
+    private volatile long deletedBytes;
+
+    TieredMerger(Keyspace keyspace, KeyspaceMaintenance maintenance, RocksOptions options) {
+        this.keyspace = keyspace;
+        this.maintenance = maintenance;
+        this.options = options;
+        lastScanCount = keyspace.getScanCount();
+    }
+
+    Keyspace getKeyspace() {
+        return keyspace;
+    }
+
+    /** Returns the space that the tombstones would have freed at the last step. */
+    long getDeletedBytes() {
+        return deletedBytes;
+    }
+
+    /** Returns whether this merger, and not RocksDB, chooses the compactions. */
+    synchronized boolean isActive() {
+        return planner != null;
+    }
+
+    /**
+     * Call it twice a second. It does not wait for a step.
+     *
+     * @param mustReclaim whether upper levels should be merged into the last. It is asked again before such a step.
+     */
+    synchronized void updateKeyspace(boolean isSpaceLow, BooleanSupplier mustReclaim) {
+        if (isClosed) {
+            return;
+        }
+        int level0FileCount = keyspace.countLevel0Files();
+        if (pollScans() || isSpaceLow || level0FileCount >= MAX_LEVEL_0_FILE_COUNT) {
+            resumeCompactions();
+        } else if (remainingLeveledUpdateCount > 0) {
+            remainingLeveledUpdateCount--;
+        } else if (planner == null) {
+            planner = new MergePlanner(options.getMaxCompactionBytes());
+            setSuspended(true);
+        } else if (!isMerging
+                && (hasChanged || level0FileCount >= MergePlanner.LEVEL_0_FILE_COUNT || mustReclaim.getAsBoolean())) {
+            MergePlanner current = planner;
+            isMerging = true;
+            maintenance.scheduleMerge(keyspace, () -> runStep(current, mustReclaim));
+        }
+    }
+
+    /** Returns whether the keyspace was scanned often since the previous update. */
+    private boolean pollScans() {
+        long previousCount = lastScanCount;
+        lastScanCount = keyspace.getScanCount();
+        return lastScanCount - previousCount > MAX_SCANS_PER_UPDATE;
+    }
+
+    private void runStep(MergePlanner current, BooleanSupplier mustReclaim) {
+        Outcome outcome = Outcome.FAILED;
+        try {
+            outcome = isActive() ? tryStep(current, mustReclaim) : Outcome.NOTHING_DUE;
+        } catch (RocksDBException | IllegalArgumentException e) {
+            // The Java binding has no code for the status ColumnFamilyDropped, and throws the second exception for it.
+            // RocksDB has recorded an I/O error or a damaged file as it does for its own compactions.
+            if (isActive()) {
+                LOG.warn("cannot merge the files of {}: {}", keyspace, e.getMessage());
+            }
+        } finally {
+            finishStep(outcome);
+        }
+    }
+
+    private Outcome tryStep(MergePlanner current, BooleanSupplier mustReclaim) throws RocksDBException {
+        TreeShape tree = TreeShape.readShape(keyspace);
+        deletedBytes = tree.estimateDeletedBytes();
+        if (tree.hasRunningCompaction()) {
+            // It began before the suspension.
+            return Outcome.CHANGED;
+        }
+        MergePlanner.Step step = current.planMerge(tree);
+        if (step == null) {
+            if (!mustReclaim.getAsBoolean()) {
+                return Outcome.NOTHING_DUE;
+            }
+            step = current.planReclamation(tree);
+            if (step == null) {
+                return Outcome.FAILED;
+            }
+        }
+        try (CompactionOptions compaction =
+                options.createCompactionOptions(step.outputLevel() == tree.getLastLevel())) {
+            List<String> fileNames =
+                    step.files().stream().map(TreeShape.File::name).toList();
+            keyspace.getRocksDb()
+                    .compactFiles(compaction, keyspace.getHandle(), fileNames, step.outputLevel(), 0, null);
+        }
+        return Outcome.CHANGED;
+    }
+
+    private synchronized void finishStep(Outcome outcome) {
+        isMerging = false;
+        hasChanged = outcome == Outcome.CHANGED;
+        if (outcome == Outcome.FAILED) {
+            resumeCompactions();
+        }
+    }
+
+    private void resumeCompactions() {
+        remainingLeveledUpdateCount = LEVELED_UPDATE_COUNT;
+        deletedBytes = 0;
+        if (planner != null) {
+            planner = null;
+            setSuspended(false);
+        }
+    }
+
+    private void setSuspended(boolean suspends) {
+        try {
+            keyspace.setOptions(MutableColumnFamilyOptions.builder()
+                    .setDisableAutoCompactions(suspends)
+                    .build());
+        } catch (RocksDBException e) {
+            // RocksDB applies the option before it writes its options file, which the store never reads.
+            LOG.warn("cannot record the options of {}: {}", keyspace, e.getMessage());
+        }
+    }
+
+    /** A step that has begun finishes in the background, unless the keyspace is dropped. */
+    @Override
+    public synchronized void close() {
+        isClosed = true;
+        resumeCompactions();
+    }
+}
