@@ -80,17 +80,6 @@ class OpenSqlDifferenceTest extends EngineTestBase {
                 () -> assertThat(reply).isEqualTo("60; 110; 60"));
     }
 
-    @Test
-    void findsOneRowForUniqueKeyThatWasDeletedSinceSnapshot() {
-        first.executeAll("BEGIN", "SELECT * FROM t");
-        second.executeAll("DELETE FROM t WHERE id = 1");
-        first.executeAll("INSERT INTO t VALUES (3, 'a', 0)");
-        String reply = first.execute("SELECT id FROM t WHERE name = 'a'");
-
-        ExpectedFailure.assertStillFails(
-                "bug-unique-lookup-returns-two-rows", () -> assertThat(reply).isEqualTo("1"));
-    }
-
     private void assertKnownDifference(String statement, String expectedReply) {
         assertDifferentReply(first.execute(statement), expectedReply);
     }

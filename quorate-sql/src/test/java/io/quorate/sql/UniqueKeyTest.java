@@ -66,4 +66,24 @@ class UniqueKeyTest extends EngineTestBase {
         assertThat(first.execute("SELECT COUNT(*), COUNT(DISTINCT name) FROM t"))
                 .isEqualTo("20002|20002");
     }
+
+    /** The expected rows are those of MySQL 8.4. */
+    @Test
+    void findsOneRowForUniqueKeyThatWasDeletedSinceSnapshot() {
+        first.executeAll("INSERT INTO t VALUES (9, 'c', 0), (10, 'd', 0)", "BEGIN", "SELECT * FROM t");
+        second.executeAll("DELETE FROM t WHERE id IN (1, 9)");
+        first.executeAll("INSERT INTO t VALUES (3, 'a', 1), (4, 'c', 1), (5, 'e', 1)");
+        first.executeAll("UPDATE t SET name = 'f' WHERE id = 10", "UPDATE t SET name = 'd' WHERE id = 2");
+
+        assertThat(first.execute("SELECT id FROM t WHERE name = 'a'")).isEqualTo("1");
+        assertThat(first.execute("SELECT (SELECT id FROM t WHERE name = 'c')")).isEqualTo("4");
+        assertThat(first.execute("SELECT COUNT(*) FROM t WHERE name = 'a' AND n + 0 = 1"))
+                .isEqualTo("0");
+        assertThat(first.execute("SELECT id FROM t WHERE name IN ('a', 'b', 'c', 'd', 'e') ORDER BY name DESC"))
+                .isEqualTo("5; 2; 4; 1");
+        assertThat(first.execute("SELECT id FROM t WHERE name = 'a' FOR UPDATE"))
+                .isEqualTo("3");
+        assertThat(first.execute("SELECT id FROM t WHERE name < 'b' ORDER BY id"))
+                .isEqualTo("1; 3");
+    }
 }

@@ -128,13 +128,13 @@ public final class IndexScan {
     private boolean scanStoredEntries(KeyRange range) {
         if (fetcher != null) {
             return fetcher.visitEntries(
-                    range, expectedRowCount, entry -> visitStoredEntry(entry::getKey, entry::getValue));
+                    range, expectedRowCount, entry -> visitStoredEntry(range, entry::getKey, entry::getValue));
         }
         try (Cursor cursor = path.openCursor(view, range, context)) {
             Supplier<byte[]> keyReader = cursor::getKey;
             Supplier<byte @Nullable []> valueReader = cursor::getValue;
             while (cursor.next()) {
-                if (!visitStoredEntry(keyReader, valueReader)) {
+                if (!visitStoredEntry(range, keyReader, valueReader)) {
                     return false;
                 }
                 if (range.unique()) {
@@ -145,16 +145,25 @@ public final class IndexScan {
         return true;
     }
 
-    private boolean visitStoredEntry(Supplier<byte[]> keyReader, Supplier<byte @Nullable []> valueReader) {
+    private boolean visitStoredEntry(
+            KeyRange range, Supplier<byte[]> keyReader, Supplier<byte @Nullable []> valueReader) {
         context.recordWork(1);
         int indexNumber = path.getIndexNumber();
         if (writes != null) {
             byte[] key = keyReader.get();
-            if (!visitUncommittedRowsBefore(key)) {
+            if (!range.unique() && !visitUncommittedRowsBefore(key)) {
                 return false;
             }
             if (writes.isModified(table.extractPrimaryKey(indexNumber, key))) {
                 return true;
+            }
+            if (range.unique() && nextUncommittedRow != null) {
+                // The key was deleted after the snapshot and inserted again. As in InnoDB, only its first entry is
+                // read.
+                if (Arrays.compareUnsigned(nextUncommittedRow.getKey(), key) < 0) {
+                    return true;
+                }
+                nextUncommittedRow = null;
             }
         }
         return indexNumber == TableLayout.PRIMARY
