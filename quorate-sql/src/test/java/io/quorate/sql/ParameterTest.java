@@ -49,6 +49,20 @@ class ParameterTest extends EngineTestBase {
     }
 
     @Test
+    void storesNoReplacementCharacterInJsonDocument() {
+        first.executeAll("CREATE TABLE p (id SERIAL PRIMARY KEY, doc JSON)");
+        for (String value :
+                List.of("?", "CAST(? AS JSON)", "JSON_MERGE_PATCH('1', ?)", "JSON_SET('{}', CONCAT('$.', ?), 1)")) {
+            PreparedStatement insert = first.prepare("INSERT INTO p (doc) VALUES (" + value + ")");
+
+            assertThat(first.execute(insert, new Text(new byte[] {'"', -1, '"'})))
+                    .as(value)
+                    .isEqualTo("error 1235");
+            assertThat(first.execute(insert, Text.of("\"\uFFFD\""))).as(value).isEqualTo("ok 1");
+        }
+    }
+
+    @Test
     void restoresServerCharacterSetAtReset() {
         first.updateSession(session -> session.setConnectionCollation(Collation.LATIN1_SWEDISH_CI));
         assertThat(first.execute("SELECT @@character_set_client")).isEqualTo("latin1");

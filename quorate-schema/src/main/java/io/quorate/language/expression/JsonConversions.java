@@ -13,7 +13,6 @@ import io.quorate.schema.value.Temporals;
 import io.quorate.schema.value.Text;
 import io.quorate.schema.value.ValueFormat;
 import java.math.RoundingMode;
-import java.time.ZoneOffset;
 import java.util.Locale;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
@@ -51,7 +50,7 @@ public final class JsonConversions {
                     ErrorCode.INVALID_JSON_ARGUMENT_TYPE,
                     "Invalid data type for JSON data in " + location + "; a JSON string or JSON type is required.");
         }
-        String document = ValueFormat.format(value, 0, ZoneOffset.UTC);
+        String document = JsonText.decodeDocument(value);
         long elementCount =
                 document.chars().filter(character -> character == ',').count();
         context.recordWork((int) elementCount);

@@ -1,6 +1,5 @@
 package io.quorate.language.function;
 
-import io.quorate.base.SqlException;
 import io.quorate.language.expression.Conversions;
 import io.quorate.language.expression.EvaluationContext;
 import io.quorate.schema.value.Text;
@@ -10,8 +9,6 @@ import java.time.LocalDateTime;
 
 /** The converted arguments of one evaluation of a function. A byte string is decoded to one character a byte. */
 record Arguments(Object[] values, EvaluationContext context) {
-    private static final int REPLACEMENT_CHARACTER = 0xFFFD;
-
     int getCount() {
         return values.length;
     }
@@ -24,13 +21,10 @@ record Arguments(Object[] values, EvaluationContext context) {
         return decodeValidString(values[index]);
     }
 
-    /** Only a literal or a parameter can be invalid. Decoding it would replace its bytes by U+FFFD. */
     static String decodeValidString(Object value) {
-        String string = Conversions.decodeString(value);
-        if (string.indexOf(REPLACEMENT_CHARACTER) >= 0 && !value.equals(Text.of(string))) {
-            throw SqlException.unsupported("a string that is not valid UTF-8 as the argument of a text function");
-        }
-        return string;
+        return value instanceof Text text
+                ? text.decodeValidString("the argument of a text function")
+                : Conversions.decodeString(value);
     }
 
     /** Returns an integer, limited to the range of {@code long}. */

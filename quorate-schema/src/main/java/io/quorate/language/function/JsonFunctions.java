@@ -81,7 +81,7 @@ final class JsonFunctions {
                 .mapValue(ColumnType.BIGINT, (text, context) -> {
                     context.getStatementMemory()
                             .addScopeBytes(PATH_BYTES_PER_CHARACTER * MemoryAccount.getStringLength(text));
-                    return JsonPath.parsePath(text.toString());
+                    return JsonPath.parsePath(Arguments.decodeValidString(text));
                 })
                 .cacheIfConstant();
     }

@@ -12,7 +12,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -176,7 +175,7 @@ public final class Coercion {
                     "Cannot create a JSON value from a string with CHARACTER SET 'binary' in " + location);
         }
         if (value instanceof Text || value instanceof EnumValue) {
-            return JsonText.normalizeDocument(ValueFormat.format(value, 0, ZoneOffset.UTC), location);
+            return JsonText.normalizeDocument(JsonText.decodeDocument(value), location);
         }
         throw new SqlException(
                 ErrorCode.INVALID_JSON_TEXT, "Invalid JSON text: \"not a JSON text, may need CAST\" in " + location);

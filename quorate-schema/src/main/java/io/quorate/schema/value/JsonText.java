@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.quorate.base.ByteWriter;
 import io.quorate.base.ErrorCode;
 import io.quorate.base.SqlException;
+import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.Comparator;
 import tools.jackson.core.JacksonException;
@@ -48,6 +49,13 @@ public final class JsonText {
             throw new SqlException(
                     ErrorCode.INVALID_JSON_TEXT, "Invalid JSON text: \"%s\" in %s".formatted(reason, location), e);
         }
+    }
+
+    /** Returns the characters of a {@link Text} or an {@link EnumValue} that is to be parsed. */
+    public static String decodeDocument(Object value) {
+        return value instanceof Text text
+                ? text.decodeValidString("a JSON document")
+                : ValueFormat.format(value, 0, ZoneOffset.UTC);
     }
 
     public static SqlException createDepthError() {

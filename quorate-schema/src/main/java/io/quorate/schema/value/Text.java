@@ -2,6 +2,7 @@ package io.quorate.schema.value;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.quorate.base.SqlException;
 import io.quorate.schema.collation.Utf8;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** A character string as UTF-8 bytes, which must not be modified. Equality is bytewise, not by collation. */
 public record Text(byte[] bytes) {
     public static final Text EMPTY = new Text(new byte[0]);
+    private static final int REPLACEMENT_CHARACTER = 0xFFFD;
 
     public static Text of(String value) {
         return new Text(value.getBytes(UTF_8));
@@ -16,6 +18,15 @@ public record Text(byte[] bytes) {
 
     public boolean isAscii() {
         return Utf8.isAscii(bytes, 0, bytes.length);
+    }
+
+    /** Like {@link #toString}, but throws error 1235 instead of replacing bytes, which only a literal or a parameter can need. */
+    public String decodeValidString(String usage) {
+        String string = toString();
+        if (string.indexOf(REPLACEMENT_CHARACTER) >= 0 && !equals(of(string))) {
+            throw SqlException.unsupported("a string that is not valid UTF-8 as " + usage);
+        }
+        return string;
     }
 
     public int countCharacters() {
