@@ -18,7 +18,7 @@ import java.util.Set;
  * and its index does not. The rewritten predicate matches what the index finds. Only a floating-point constant beside a
  * DECIMAL column with a fraction remains approximate, and {@link ConditionAnalyzer} widens its key range.
  */
-final class WideColumnComparisons {
+public final class WideColumnComparisons {
     /** All decimals of up to this many digits have distinct doubles. */
     private static final int DOUBLE_DIGITS = 15;
 
@@ -28,7 +28,7 @@ final class WideColumnComparisons {
 
     private WideColumnComparisons() {}
 
-    static boolean isWide(ColumnType type) {
+    public static boolean isWide(ColumnType type) {
         return (type.kind() == TypeKind.BIGINT || type.kind() == TypeKind.DECIMAL)
                 && type.getPrecision() > DOUBLE_DIGITS;
     }

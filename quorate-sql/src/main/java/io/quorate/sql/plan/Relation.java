@@ -52,6 +52,9 @@ sealed interface Relation {
                                 ? QueryPlanner.planUnroundedQuery(query, planning, outerScope)
                                 : QueryPlanner.planNestedQuery(query, planning, outerScope))
                 .toList();
+        if (isCompared) {
+            planning.subqueries().setBranchPlans(derived, branches);
+        }
         boolean isCorrelated =
                 !planning.references().retainOuterReferences(mark, outerScope).isEmpty();
         boolean isMaterialized = !derived.alias().isEmpty() && (!isMerged || selectsFromUnion(derived));

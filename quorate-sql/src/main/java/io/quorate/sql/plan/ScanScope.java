@@ -98,7 +98,8 @@ public final class ScanScope implements ScanBindings {
         PlanningContext planning = scope.getPlanning();
         Expression values =
                 bindIfInvariant(() -> planning.subqueries().bindValues(membership, findScope(membership), slot));
-        if (values == null) {
+        if (values == null
+                || planning.subqueries().needsBranchTypes(membership, binder.bindNode(membership.operand()))) {
             return null;
         }
         TableUse scanned = planning.subqueries().findScannedTable(membership);

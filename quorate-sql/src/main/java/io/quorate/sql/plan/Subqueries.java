@@ -23,11 +23,9 @@ import io.quorate.schema.ColumnType;
 import io.quorate.schema.TypeKind;
 import io.quorate.schema.value.EnumValue;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -45,18 +43,47 @@ public final class Subqueries {
      *
      * @param references the columns of enclosing queries that it reads
      * @param values evaluates to the {@code List} of the first values of the rows that its node needs
+     * @param branchValues the same for each branch of a union that is compared by branch, in the type of that branch
      */
     private record Planned(
-            QueryPlan plan, List<ColumnReferences.Reference> references, boolean isVolatile, Expression values) {}
+            QueryPlan plan,
+            List<ColumnReferences.Reference> references,
+            boolean isVolatile,
+            Expression values,
+            List<Expression> branchValues) {}
 
     private final IdentityHashMap<Statement.Select, Planned> plannedQueries = new IdentityHashMap<>(1);
     private final IdentityHashMap<Statement.Select, Optional<MembershipLookup>> lookups = new IdentityHashMap<>(1);
     private final List<StatementPlan.Subquery> plans = new ArrayList<>();
-    private final Set<TableSource.Derived> comparedUnions = Collections.newSetFromMap(new IdentityHashMap<>(1));
+
+    /** The branches of each union that is compared by branch. A nested one is replaced by its own branches. */
+    private final IdentityHashMap<TableSource.Derived, List<QueryPlan>> comparedUnions = new IdentityHashMap<>(1);
 
     /** Returns whether MySQL compares an operand with each branch of {@code union}, without a temporary table. */
     boolean isComparedByBranch(TableSource.Derived union) {
-        return comparedUnions.contains(union);
+        return comparedUnions.containsKey(union);
+    }
+
+    /** Records the {@code branchPlans} of a {@code union} that {@link #isComparedByBranch}. */
+    void setBranchPlans(TableSource.Derived union, List<QueryPlan> branchPlans) {
+        List<QueryPlan> flattened = new ArrayList<>();
+        for (int index = 0; index < branchPlans.size(); index++) {
+            List<QueryPlan> nested = listBranchPlans(union.branches().get(index));
+            flattened.addAll(nested.isEmpty() ? List.of(branchPlans.get(index)) : nested);
+        }
+        comparedUnions.put(union, flattened);
+    }
+
+    private List<QueryPlan> listBranchPlans(Statement.Select query) {
+        return query.from() instanceof TableSource.Derived union
+                ? comparedUnions.getOrDefault(union, List.of())
+                : List.of();
+    }
+
+    /** Returns whether the values of {@code membership}, which have been bound, have no common type for {@code operand}. */
+    boolean needsBranchTypes(Node.InSubquery membership, Expression operand) {
+        Planned planned = requireNonNull(plannedQueries.get(membership.query()));
+        return BranchMembership.isRequired(operand, planned.values().type(), listBranchPlans(membership.query()));
     }
 
     /** Plans the subquery of IN or {@code <> ANY}, or one branch of it if it is a union. */
@@ -64,7 +91,7 @@ public final class Subqueries {
         if (query.from() instanceof TableSource.Derived union
                 && union.alias().isEmpty()
                 && query.selection().limit() == null) {
-            comparedUnions.add(union);
+            comparedUnions.put(union, List.of());
         }
         return QueryPlanner.planComparedQuery(query, planning, scope);
     }
@@ -148,19 +175,22 @@ public final class Subqueries {
                         ? project.input()
                         : plan.rows();
         int runSlot = planning.tables().assignRunSlot(firstUseIndex, planning.references()::allocateSlot);
-        Expression values = new Expression(
-                        plan.columns().getFirst().type(),
-                        true,
-                        constant,
-                        Coercibility.ofPassedValue(
-                                plan.outputs().subList(0, 1),
-                                plan.columns().getFirst().type()),
-                        new ValueCollector(rows, scope.getSlot(), runSlot, maxRowCount, constant))
-                .cacheIfConstant();
-        planned = new Planned(plan, references, isVolatile, values);
+        Function<PlanNode, Evaluator> collector =
+                source -> new ValueCollector(source, scope.getSlot(), runSlot, maxRowCount, constant);
+        List<Expression> branchValues = listBranchPlans(query).stream()
+                .map(branch -> createValues(branch, constant, collector.apply(branch.rows())))
+                .toList();
+        planned = new Planned(
+                plan, references, isVolatile, createValues(plan, constant, collector.apply(rows)), branchValues);
         plannedQueries.put(query, planned);
         plans.add(new StatementPlan.Subquery(plan.rows(), constant));
         return planned;
+    }
+
+    private static Expression createValues(QueryPlan plan, boolean constant, Evaluator collector) {
+        ColumnType type = plan.columns().getFirst().type();
+        Coercibility coercibility = Coercibility.ofPassedValue(plan.outputs().subList(0, 1), type);
+        return new Expression(type, true, constant, coercibility, collector).cacheIfConstant();
     }
 
     /** Lets the planner and the read-ahead of a scan know that EXISTS ends with the first row. */
@@ -224,16 +254,23 @@ public final class Subqueries {
             boolean hasVariableScale = query.from() == null && item.evaluator() instanceof Evaluator.VariableScale;
             return hasVariableScale ? scalar.mapEvaluator(value -> new Evaluator.VariableScale(value, value)) : scalar;
         }
+        int previousVolatileCount = scope.getPlanning().binding().getVolatileCount();
         Expression operand = binder.bindNode(in.operand());
+        // The test of each branch evaluates the operand.
+        if (scope.getPlanning().binding().getVolatileCount() == previousVolatileCount
+                && needsBranchTypes(in, operand)) {
+            return BranchMembership.combineTests(getOrPlanQuery(node, scope).branchValues().stream()
+                    .map(branch -> bindBranchTest(operand, readRowFromSlot(branch, rowSlot)))
+                    .toList());
+        }
         // MySQL replaces such a query by its item, to which the rules for a constant then apply.
         boolean isConstantItem = values.constant() && item.constant() && query.from() == null && query.having() == null;
         Expression candidate = isConstantItem && Comparison.isBigintColumn(operand) ? item : column;
         Comparison comparison = Comparison.of(List.of(operand, candidate), "=");
         boolean isYearConstant = isConstantItem && operand.getKind() == TypeKind.YEAR;
         Expression key = comparison.createKey(isYearConstant ? item : candidate);
-        Function<Expression, Expression> membership = source -> KeySet.bindMembership(
-                comparison.createKey(operand),
-                reduceValues(source, source.type(), (list, context) -> createKeySet(list, key, context)));
+        Function<Expression, Expression> membership =
+                source -> bindMembership(comparison.createKey(operand), source, key);
         Expression whole = membership.apply(values);
         MembershipLookup lookup = findLookup(in, operand, scope);
         if (lookup == null) {
@@ -245,6 +282,20 @@ public final class Subqueries {
         Expression single = membership.apply(readRowFromSlot(matches, rowSlot));
         return whole.withEvaluator((row, context) -> lookup.evaluateMembership(
                 operand.evaluate(row, context), single, whole, row, (ExecutionContext) context));
+    }
+
+    private static Expression bindBranchTest(Expression operand, Expression values) {
+        Expression column = values.toResultColumn(0);
+        Expression converted = BranchMembership.convertOperand(operand, column);
+        Comparison comparison = Comparison.of(List.of(converted, column), "=");
+        return bindMembership(comparison.createKey(converted), values, comparison.createKey(column));
+    }
+
+    /** {@code valueKey} reads one of {@code values} from a row. */
+    private static Expression bindMembership(Expression operandKey, Expression values, Expression valueKey) {
+        return KeySet.bindMembership(
+                operandKey,
+                reduceValues(values, values.type(), (list, context) -> createKeySet(list, valueKey, context)));
     }
 
     private @Nullable MembershipLookup findLookup(Node.InSubquery membership, Expression operand, Scope scope) {
