@@ -49,6 +49,7 @@ public final class Applier {
     private final AtomicLong partCount = new AtomicLong();
     private final Batch batch = new Batch();
     private final Map<PayloadKind, EntryHandler> handlers = new EnumMap<>(PayloadKind.class);
+    private final Runnable spillAction = this::spillLargeBatch;
     private @Nullable SpilledBatch spilledBatch;
     private CatalogTransition.@Nullable CutOver currentCutOver;
     private int currentPayloadBytes;
@@ -251,7 +252,7 @@ public final class Applier {
 
     private ApplyResult applyWrite(long index, ByteReader body) {
         SessionResult sessionResult = SessionResult.readOptional(body);
-        getTables().writeRows(body, batch, store.getKeyFilters(), indexChangeListener, this::spillLargeBatch);
+        getTables().writeRows(body, batch, store.getKeyFilters(), indexChangeListener, spillAction);
         return recordSuccess(index, sessionResult);
     }
 

@@ -119,7 +119,8 @@ final class BatchWriter {
         writtenBytes.addAndGet(records.getSizeBytes());
         batchLock.lock();
         try {
-            writeBatch(records, addRecording(records, concurrentWork));
+            SortedRecords sorted = records.sortRecords();
+            writeBatch(records, sorted, addRecording(sorted, concurrentWork));
         } finally {
             batchLock.unlock();
         }
@@ -146,25 +147,25 @@ final class BatchWriter {
         return callWithLock(batchLock, rocksDb::getLatestSequenceNumber);
     }
 
-    private Runnable addRecording(BatchRecords records, Runnable work) {
+    private Runnable addRecording(SortedRecords records, Runnable work) {
         UnflushedWrites writes = unflushedWrites;
         if (writes == null) {
             return work;
         }
-        Runnable recording = records.prepareRecording(writes, rocksDb.getLatestSequenceNumber() + 1);
+        long sequence = rocksDb.getLatestSequenceNumber() + 1;
         return () -> {
             work.run();
-            recording.run();
+            records.recordKeys(writes, sequence);
         };
     }
 
-    private void writeBatch(BatchRecords records, Runnable concurrentWork) {
+    private void writeBatch(BatchRecords records, SortedRecords sorted, Runnable concurrentWork) {
         boolean isWorthPartitioning = records.getRecordCount() >= MIN_PARALLEL_RECORD_COUNT
                 && records.getSizeBytes()
                         <= Math.min(MAX_PARALLEL_BYTES, (long) records.getRecordCount() * MAX_PARALLEL_BYTES_PER_RECORD)
                 && PROCESSOR_COUNT > WRITER_COUNT;
         if (!isWorthPartitioning || !atomicityLock.writeLock().tryLock()) {
-            records.distributeSortedRecords(List.of(ownPartition));
+            sorted.distributeRecords(List.of(ownPartition));
             records.clearRecords();
             concurrentWork.run();
             writeAtomically(ownPartition);
@@ -172,15 +173,15 @@ final class BatchWriter {
         }
         CompletableFuture<?> work = CompletableFuture.runAsync(concurrentWork, WRITERS);
         try {
-            writePartitions(records);
+            writePartitions(records, sorted);
         } finally {
             atomicityLock.writeLock().unlock();
             awaitWrites(work);
         }
     }
 
-    private void writePartitions(BatchRecords records) {
-        records.distributeSortedRecords(shares);
+    private void writePartitions(BatchRecords records, SortedRecords sorted) {
+        sorted.distributeRecords(shares);
         records.putMetadata(REDO_KEY, records.drainBytes());
         writeAtomically(records);
         CompletableFuture<?> concurrentWrites = CompletableFuture.allOf(writerPartitions.stream()

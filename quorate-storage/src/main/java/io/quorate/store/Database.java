@@ -197,9 +197,7 @@ final class Database extends ReferenceCounted {
     }
 
     void cacheRowWrites(Batch batch, long sequence) {
-        for (Batch.RowWrite write : batch.drainRowWrites()) {
-            rowCache.recordWrite(write.key(), write.row(), sequence);
-        }
+        rowCache.recordWrites(batch.drainRowWrites(), sequence);
     }
 
     /** Makes every batch that was written before this call durable. */

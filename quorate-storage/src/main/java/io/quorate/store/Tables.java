@@ -146,17 +146,28 @@ final class Tables {
             UniqueKeyFilters keyFilters,
             @Nullable IndexChangeListener listener,
             Runnable afterChange) {
-        List<TableHeader> headers = body.readList(() -> TableHeader.read(body));
-        headers.forEach(this::checkLayoutVersion);
-        headers.forEach(header -> counters.raiseCounter(header.tableId(), header.nextAutoIncrement()));
+        // No lambda captures a variable here: in a node, each would cost a native call
+        // (journal/interleaved-searches.md).
+        List<TableHeader> headers = new ArrayList<>();
+        for (int count = body.readVarInt(); count != 0; count--) {
+            headers.add(TableHeader.read(body));
+            checkLayoutVersion(headers.getLast());
+        }
+        for (TableHeader header : headers) {
+            counters.raiseCounter(header.tableId(), header.nextAutoIncrement());
+        }
         while (body.hasRemaining()) {
             long tableId = headers.get(body.readVarInt()).tableId();
             RowChange change = RowChange.read(body);
             if (stagedWrites != null && stagedWrites.getTableId() == tableId) {
                 stagedWrites.writeChange(change, batch);
             } else {
-                writers.computeIfAbsent(tableId, id -> createWriter(id, keyFilters))
-                        .writeChange(change, hooks.get(tableId), listener, batch);
+                TableWriter writer = writers.get(tableId);
+                if (writer == null) {
+                    writer = createWriter(tableId, keyFilters);
+                    writers.put(tableId, writer);
+                }
+                writer.writeChange(change, hooks.get(tableId), listener, batch);
             }
             afterChange.run();
         }

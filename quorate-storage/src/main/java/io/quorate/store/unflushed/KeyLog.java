@@ -6,6 +6,7 @@ public final class KeyLog {
     /** Room for the header of an array, so that a large one fills whole regions of the heap. */
     private static final int ARRAY_HEADER_WORDS = 8;
 
+    private final GroupInserter inserter = new GroupInserter();
     private volatile KeySkipList oldestList = new KeySkipList(0, 0, 0);
     private KeySkipList newestList = oldestList;
     private volatile long firstSequence = Long.MAX_VALUE;
@@ -67,6 +68,7 @@ public final class KeyLog {
     void addList(int keyLength, long sequence, long maxBytes) {
         int wordCount = Math.clamp(Math.min(4 * getSizeBytes(), maxBytes) / Long.BYTES, MIN_LIST_WORDS, 1 << 20);
         KeySkipList list = new KeySkipList(Integer.highestOneBit(wordCount) - ARRAY_HEADER_WORDS, keyLength, sequence);
+        publishWrites();
         newestList.setNext(list);
         newestList = list;
     }
@@ -75,6 +77,15 @@ public final class KeyLog {
         if (sequence < firstSequence) {
             firstSequence = sequence;
         }
-        newestList.insertWrite(key, kind, sequence);
+        inserter.addWrite(newestList, key, kind, sequence);
+    }
+
+    boolean hasUnpublishedWrites() {
+        return !inserter.isEmpty();
+    }
+
+    /** Makes all appended writes visible to readers. */
+    void publishWrites() {
+        inserter.linkGroup(newestList);
     }
 }

@@ -3,7 +3,6 @@ package io.quorate.store.unflushed;
 import io.quorate.store.entry.SortedRun.Entry;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,10 +14,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class KeySkipList {
     static final int NO_NODE = 0;
+    static final int MAX_HEIGHT = 10;
+    static final int HEAD = MAX_HEIGHT;
 
     private static final VarHandle WORDS = MethodHandles.arrayElementVarHandle(long[].class);
-    private static final int MAX_HEIGHT = 10;
-    private static final int HEAD = MAX_HEIGHT;
     private static final long EMPTY_VALUE_FLAG = 1L << 38;
     private static final long VALUE_FLAG = 1L << 39;
     private static final int LENGTH_SHIFT = 40;
@@ -69,11 +68,11 @@ final class KeySkipList {
                 && sequence - firstSequence <= MAX_SEQUENCE_OFFSET;
     }
 
-    /** Requires {@link #canHold}. {@code sequence} must not be below that of an earlier call. */
-    void insertWrite(SearchKey key, WriteKind kind, long sequence) {
-        int height =
-                1 + Integer.numberOfTrailingZeros(ThreadLocalRandom.current().nextInt()) / 2;
-        height = Math.min(height, MAX_HEIGHT);
+    /**
+     * Returns a node that readers find only after {@link #linkNode}. Requires {@link #canHold}, and {@code sequence} must not
+     * be below that of an earlier call.
+     */
+    int allocateNode(SearchKey key, WriteKind kind, long sequence, int height) {
         int node = usedWordCount + height;
         long flag = switch (kind) {
             case DELETION -> 0;
@@ -85,13 +84,32 @@ final class KeySkipList {
         usedWordCount = node + 1 + key.words().length;
         lastSequence = sequence;
         filter[selectFilterWord(key)] |= getFilterBits(key);
-        int[] predecessors = new int[height];
-        var _ = findLastBelow(key, predecessors);
-        // From the bottom up, so that a reader that reaches the node finds its lower links.
-        for (int level = 0; level < height; level++) {
-            words[node - 1 - level] = getLink(predecessors[level], level);
-            WORDS.setRelease(words, predecessors[level] - 1 - level, (long) node);
+        return node;
+    }
+
+    /**
+     * Links {@code node} into {@code level}, searching from {@code lowerNode}, which is {@link #HEAD} or has a lower key.
+     * The lower levels must be linked first, so that a reader that reaches the node finds their links.
+     */
+    void linkNode(int node, int level, int lowerNode) {
+        int predecessor = lowerNode;
+        int successor = getLink(predecessor, level);
+        while (successor != NO_NODE && precedes(successor, node)) {
+            predecessor = successor;
+            successor = getLink(predecessor, level);
         }
+        words[node - 1 - level] = successor;
+        WORDS.setRelease(words, predecessor - 1 - level, (long) node);
+    }
+
+    /** Returns whether the key of {@code node} is below that of {@code otherNode}. */
+    boolean precedes(int node, int otherNode) {
+        return compareKey(node, words, otherNode + 1, getKeyLength(otherNode)) < 0;
+    }
+
+    /** Reads the words that a search at {@code level} needs of {@code node}, which may be {@code NO_NODE}, without a branch. */
+    long loadNode(int node, int level) {
+        return words[Math.max(0, node - 1 - level)] + words[Math.min(node + 1, words.length - 1)];
     }
 
     boolean mayContain(SearchKey key) {
@@ -101,7 +119,7 @@ final class KeySkipList {
 
     /** Returns the newest write of the lowest key at or above {@code key}. */
     int findCeiling(SearchKey key) {
-        int node = getNextNode(findLastBelow(key, null));
+        int node = getNextNode(findLastBelow(key));
         // The writer may have inserted lower keys after the search.
         while (node != NO_NODE && compareKey(node, key) < 0) {
             node = getNextNode(node);
@@ -111,7 +129,7 @@ final class KeySkipList {
 
     /** Returns a write of the highest key below {@code key}, which is unbounded if null. */
     int findLower(@Nullable SearchKey key) {
-        int node = findLastBelow(key, null);
+        int node = findLastBelow(key);
         return node == HEAD ? NO_NODE : node;
     }
 
@@ -124,14 +142,17 @@ final class KeySkipList {
     }
 
     int compareKey(int node, SearchKey key) {
+        return compareKey(node, key.words(), 0, key.length());
+    }
+
+    private int compareKey(int node, long[] keyWords, int keyOffset, int keyLength) {
         int length = getKeyLength(node);
-        long[] keyWords = key.words();
-        for (int i = 0, count = Math.min(keyWords.length, SearchKey.countWords(length)); i < count; i++) {
-            if (words[node + 1 + i] != keyWords[i]) {
-                return Long.compareUnsigned(words[node + 1 + i], keyWords[i]);
+        for (int i = 0, count = SearchKey.countWords(Math.min(length, keyLength)); i < count; i++) {
+            if (words[node + 1 + i] != keyWords[keyOffset + i]) {
+                return Long.compareUnsigned(words[node + 1 + i], keyWords[keyOffset + i]);
             }
         }
-        return Integer.compare(length, key.length());
+        return Integer.compare(length, keyLength);
     }
 
     byte[] readKey(int node) {
@@ -148,7 +169,7 @@ final class KeySkipList {
         return new Entry(key, (header & EMPTY_VALUE_FLAG) != 0 ? EMPTY_VALUE : null, (header & VALUE_FLAG) != 0);
     }
 
-    private int findLastBelow(@Nullable SearchKey key, int @Nullable [] predecessors) {
+    private int findLastBelow(@Nullable SearchKey key) {
         int node = HEAD;
         int bound = NO_NODE;
         for (int level = MAX_HEIGHT - 1; level >= 0; level--) {
@@ -158,14 +179,11 @@ final class KeySkipList {
                 candidate = getLink(node, level);
             }
             bound = candidate;
-            if (predecessors != null && level < predecessors.length) {
-                predecessors[level] = node;
-            }
         }
         return node;
     }
 
-    private int getLink(int node, int level) {
+    int getLink(int node, int level) {
         return (int) (long) WORDS.getAcquire(words, node - 1 - level);
     }
 

@@ -1,14 +1,16 @@
 package io.quorate.store.unflushed;
 
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The keys of a database's writes since some batch, by column family and in bounded memory. One thread at a time records
- * writes, before any snapshot contains them.
+ * and publishes writes, before any snapshot contains them.
  */
 public final class UnflushedWrites {
     /** A list is at most this fraction of the limit. Each more costs a scan one search. */
@@ -20,6 +22,7 @@ public final class UnflushedWrites {
     // Invariant: a log has, or has skipped, every write of its column family. An entry is therefore never removed, only
     // emptied.
     private final Map<Integer, Optional<KeyLog>> logs = new ConcurrentHashMap<>();
+    private final Set<KeyLog> unpublishedLogs = new HashSet<>();
     private volatile boolean hasOverflowed;
 
     /** {@code isTracked} selects column families by their id. It must hold for one before its first write. */
@@ -67,7 +70,16 @@ public final class UnflushedWrites {
             long logCount = logs.values().stream().filter(Optional::isPresent).count();
             log.addList(keyLength, sequence, maxBytes / Math.max(MIN_LISTS_PER_LIMIT, 4 * logCount));
         }
+        if (!log.hasUnpublishedWrites()) {
+            unpublishedLogs.add(log);
+        }
         log.appendWrite(SearchKey.fromBytes(array, keyOffset, keyLength), kind, sequence);
+    }
+
+    /** Makes all recorded writes visible to readers. */
+    public void publishWrites() {
+        unpublishedLogs.forEach(KeyLog::publishWrites);
+        unpublishedLogs.clear();
     }
 
     /** Frees the writes up to {@code flushedSequence}, and those of column families that are no longer tracked. */
