@@ -2,7 +2,6 @@ package io.quorate.store;
 
 import io.quorate.platform.Threads;
 import io.quorate.store.cache.RowKey;
-import io.quorate.store.cache.RowWrite;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -11,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Changes that become visible, and later durable, atomically and in order. Only the apply thread uses it. */
 public final class Batch {
+
+    /** A change that the row cache must see; {@code row} is null for a deletion. */
+    record RowWrite(RowKey key, byte @Nullable [] row) {}
 
     private final List<RowWrite> rowWrites = new ArrayList<>();
     private final List<Keyspace> droppedKeyspaces = new ArrayList<>();

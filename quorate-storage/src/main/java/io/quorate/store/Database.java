@@ -197,7 +197,9 @@ final class Database extends ReferenceCounted {
     }
 
     void cacheRowWrites(Batch batch, long sequence) {
-        rowCache.recordWrites(batch.drainRowWrites(), sequence);
+        for (Batch.RowWrite write : batch.drainRowWrites()) {
+            rowCache.recordWrite(write.key(), write.row(), sequence);
+        }
     }
 
     /** Makes every batch that was written before this call durable. */

@@ -147,7 +147,7 @@ final class Tables {
             @Nullable IndexChangeListener listener,
             Runnable afterChange) {
         // No lambda captures a variable here: in a node, each would cost a native call
-        // (journal/interleaved-searches.md).
+        // (journal/apply-cost.md).
         List<TableHeader> headers = new ArrayList<>();
         for (int count = body.readVarInt(); count != 0; count--) {
             headers.add(TableHeader.read(body));

@@ -152,23 +152,6 @@ final class CacheShard {
         }
     }
 
-    /** Loads the bucket of {@code key} into the processor's cache, without the lock. The result has no meaning. */
-    long loadBucket(RowKey key) {
-        return buckets.get(JAVA_LONG, getBucketOffset(key));
-    }
-
-    /** Like {@link #loadBucket}, for the entry that probably belongs to {@code key}. */
-    long loadEntry(RowKey key) {
-        long bucketOffset = getBucketOffset(key);
-        for (long offset = bucketOffset + Long.BYTES; offset < bucketOffset + BUCKET_BYTES; offset += Long.BYTES) {
-            long slot = buckets.get(JAVA_LONG, offset);
-            if (hasHashOf(slot, key) && entries.hasEntry(slot & POSITION_MASK)) {
-                return entries.loadEntry(slot & POSITION_MASK);
-            }
-        }
-        return 0;
-    }
-
     private void markHot(long slotOffset) {
         buckets.set(JAVA_LONG, slotOffset, buckets.get(JAVA_LONG, slotOffset) | HOT_FLAG);
     }

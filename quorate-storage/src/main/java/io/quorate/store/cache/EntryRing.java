@@ -4,7 +4,6 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_SHORT_UNALIGNED;
 
-import io.quorate.platform.NativeMemory;
 import java.lang.foreign.MemorySegment;
 
 /**
@@ -19,8 +18,6 @@ final class EntryRing {
     private static final int HEADER_BYTES = Long.BYTES + Short.BYTES;
     /** Also the mask of a length. For a larger row, copying costs more than finding it in RocksDB. */
     private static final int MAX_ENTRY_BYTES = (1 << 12) - 1;
-
-    private static final int PREFETCH_BYTES = 256;
 
     private final MemorySegment memory;
     /** An entry that starts below this offset extends past it instead of wrapping around. */
@@ -132,16 +129,6 @@ final class EntryRing {
             }
         }
         return true;
-    }
-
-    /** Loads the start of an entry into the processor's cache. The result has no meaning. */
-    long loadEntry(long position) {
-        long offset = getOffset(position);
-        long sum = 0;
-        for (int distance = 0; distance < PREFETCH_BYTES; distance += NativeMemory.CACHE_LINE_BYTES) {
-            sum += memory.get(JAVA_BYTE, offset + distance);
-        }
-        return sum;
     }
 
     /** Returns the row of an entry that satisfies {@link #hasKey}. */

@@ -2,7 +2,6 @@ package io.quorate.store.cache;
 
 import io.quorate.platform.NativeMemory;
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +15,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RowCache implements AutoCloseable {
     private static final int SHARD_COUNT = 16;
-    private static final int PREFETCH_GROUP_SIZE = 32;
     private static final int HUGE_PAGE_BYTES = 2 << 20;
     private static final long MIN_ALIGNED_BYTES = 256L << 20;
 
@@ -54,30 +52,6 @@ public final class RowCache implements AutoCloseable {
     /** Records the write at {@code sequence}, which is a deletion if {@code row} is null. */
     public void recordWrite(RowKey key, byte @Nullable [] row, long sequence) {
         selectShard(key).recordWrite(key, row, sequence);
-    }
-
-    /**
-     * Like {@link #recordWrite} for each of {@code writes} in order. A lock waits for all earlier memory accesses, so the
-     * buckets and entries of a group are loaded first, and their cache misses overlap (journal/interleaved-searches.md).
-     */
-    public void recordWrites(List<RowWrite> writes, long sequence) {
-        // Keeps the compiler from removing the loads.
-        long[] loadedWords = new long[PREFETCH_GROUP_SIZE];
-        for (int start = 0; start < writes.size(); start += PREFETCH_GROUP_SIZE) {
-            int count = Math.min(PREFETCH_GROUP_SIZE, writes.size() - start);
-            for (int index = 0; index < count; index++) {
-                RowKey key = writes.get(start + index).key();
-                loadedWords[index] += selectShard(key).loadBucket(key);
-            }
-            for (int index = 0; index < count; index++) {
-                RowKey key = writes.get(start + index).key();
-                loadedWords[index] += selectShard(key).loadEntry(key);
-            }
-            for (int index = 0; index < count; index++) {
-                RowWrite write = writes.get(start + index);
-                recordWrite(write.key(), write.row(), sequence);
-            }
-        }
     }
 
     /** Drops the rows beyond {@code limitBytes} and returns their memory to the kernel. The index does not shrink. */

@@ -6,9 +6,8 @@ public final class KeyLog {
     /** Room for the header of an array, so that a large one fills whole regions of the heap. */
     private static final int ARRAY_HEADER_WORDS = 8;
 
-    private final GroupInserter inserter = new GroupInserter();
-    private volatile KeySkipList oldestList = new KeySkipList(0, 0, 0);
-    private KeySkipList newestList = oldestList;
+    private volatile KeySegment oldestList = new KeySegment(0, 0, 0);
+    private KeySegment newestList = oldestList;
     private volatile long firstSequence = Long.MAX_VALUE;
     private volatile boolean isPaused;
     private volatile long lastSkippedSequence;
@@ -42,8 +41,8 @@ public final class KeyLog {
 
     /** Drops the lists that hold only writes up to {@code flushedSequence}, and returns the later writes. */
     public UnflushedKeys dropFlushedWrites(long flushedSequence) {
-        KeySkipList list = oldestList;
-        for (KeySkipList next = list.getNext();
+        KeySegment list = oldestList;
+        for (KeySegment next = list.getNext();
                 next != null && list.getLastSequence() <= flushedSequence;
                 next = list.getNext()) {
             list = next;
@@ -54,7 +53,7 @@ public final class KeyLog {
 
     long getSizeBytes() {
         long sizeBytes = 0;
-        for (KeySkipList list = oldestList; list != null; list = list.getNext()) {
+        for (KeySegment list = oldestList; list != null; list = list.getNext()) {
             sizeBytes += list.getSizeBytes();
         }
         return sizeBytes;
@@ -64,11 +63,10 @@ public final class KeyLog {
         return newestList.canHold(keyLength, sequence);
     }
 
-    /** Starts a list that grows with the unflushed writes, up to {@code maxBytes} unless the key needs more. */
+    /** Starts a list whose nodes grow with the unflushed writes, up to {@code maxBytes} unless the key needs more. */
     void addList(int keyLength, long sequence, long maxBytes) {
-        int wordCount = Math.clamp(Math.min(4 * getSizeBytes(), maxBytes) / Long.BYTES, MIN_LIST_WORDS, 1 << 20);
-        KeySkipList list = new KeySkipList(Integer.highestOneBit(wordCount) - ARRAY_HEADER_WORDS, keyLength, sequence);
-        publishWrites();
+        int wordCount = Math.clamp(Math.min(2 * getSizeBytes(), maxBytes) / Long.BYTES, MIN_LIST_WORDS, 1 << 20);
+        KeySegment list = new KeySegment(Integer.highestOneBit(wordCount) - ARRAY_HEADER_WORDS, keyLength, sequence);
         newestList.setNext(list);
         newestList = list;
     }
@@ -77,15 +75,15 @@ public final class KeyLog {
         if (sequence < firstSequence) {
             firstSequence = sequence;
         }
-        inserter.addWrite(newestList, key, kind, sequence);
+        newestList.appendWrite(key, kind, sequence);
     }
 
     boolean hasUnpublishedWrites() {
-        return !inserter.isEmpty();
+        return newestList.hasUnpublishedWrites();
     }
 
     /** Makes all appended writes visible to readers. */
     void publishWrites() {
-        inserter.linkGroup(newestList);
+        newestList.publishWrites();
     }
 }

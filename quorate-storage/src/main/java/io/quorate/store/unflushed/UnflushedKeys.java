@@ -12,10 +12,10 @@ import org.jspecify.annotations.Nullable;
  * It stays valid when newer instances have dropped writes that were flushed since.
  */
 public final class UnflushedKeys {
-    private final KeySkipList oldestList;
+    private final KeySegment oldestList;
     private final long flushedSequence;
 
-    UnflushedKeys(KeySkipList oldestList, long flushedSequence) {
+    UnflushedKeys(KeySegment oldestList, long flushedSequence) {
         this.oldestList = oldestList;
         this.flushedSequence = flushedSequence;
     }
@@ -28,14 +28,19 @@ public final class UnflushedKeys {
     public @Nullable Entry findWrite(byte[] key, long maxSequence) {
         SearchKey searchKey = SearchKey.fromBytes(key);
         Entry newest = null;
-        for (KeySkipList list = oldestList; list != null; list = list.getNext()) {
-            int node = list.mayContain(searchKey) ? list.findCeiling(searchKey) : KeySkipList.NO_NODE;
-            for (;
-                    node != KeySkipList.NO_NODE && list.compareKey(node, searchKey) == 0;
-                    node = list.getNextNode(node)) {
-                if (list.getSequence(node) <= maxSequence) {
-                    newest = list.getSequence(node) > flushedSequence ? list.createEntry(node, key) : null;
-                    break;
+        for (KeySegment list = oldestList; list != null; list = list.getNext()) {
+            if (!list.mayContain(searchKey)) {
+                continue;
+            }
+            for (KeyRun run : list.getRuns()) {
+                for (int index = run.findCeiling(searchKey);
+                        index < run.getLength() && run.compareKey(index, searchKey) == 0;
+                        index++) {
+                    int node = run.getNode(index);
+                    if (list.getSequence(node) <= maxSequence) {
+                        newest = list.getSequence(node) > flushedSequence ? list.createEntry(node, key) : null;
+                        break;
+                    }
                 }
             }
         }
@@ -44,10 +49,12 @@ public final class UnflushedKeys {
 
     /** Returns a new list of the runs of a scan, from the newest. */
     public List<SortedRun> openRuns(KeyRange range, boolean descending, long maxSequence) {
-        SkipListCursor.Scan scan = new SkipListCursor.Scan(range, descending, flushedSequence, maxSequence);
+        KeyRunCursor.Scan scan = new KeyRunCursor.Scan(range, descending, flushedSequence, maxSequence);
         List<SortedRun> runs = new ArrayList<>();
-        for (KeySkipList list = oldestList; list != null; list = list.getNext()) {
-            runs.addFirst(new SkipListCursor(list, scan));
+        for (KeySegment list = oldestList; list != null; list = list.getNext()) {
+            for (KeyRun run : list.getRuns()) {
+                runs.addFirst(new KeyRunCursor(run, scan));
+            }
         }
         return runs;
     }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * and publishes writes, before any snapshot contains them.
  */
 public final class UnflushedWrites {
-    /** A list is at most this fraction of the limit. Each more costs a scan one search. */
+    /** The nodes of a list are at most this fraction of the limit. Each more costs a scan one search. */
     private static final int MIN_LISTS_PER_LIMIT = 32;
 
     private final long maxBytes;
@@ -68,7 +68,7 @@ public final class UnflushedWrites {
             }
             // The newest list of a column family is never dropped, so many of them must be smaller.
             long logCount = logs.values().stream().filter(Optional::isPresent).count();
-            log.addList(keyLength, sequence, maxBytes / Math.max(MIN_LISTS_PER_LIMIT, 4 * logCount));
+            log.addList(keyLength, sequence, maxBytes / Math.max(MIN_LISTS_PER_LIMIT, 7 * logCount));
         }
         if (!log.hasUnpublishedWrites()) {
             unpublishedLogs.add(log);

@@ -1,18 +1,17 @@
 package io.quorate.store.unflushed;
 
-import static io.quorate.store.unflushed.KeySkipList.NO_NODE;
 import static java.util.Objects.requireNonNull;
 
 import io.quorate.store.entry.KeyRange;
 import io.quorate.store.entry.SortedRun;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the writes of a {@link KeySkipList} above {@code flushedSequence} and up to {@code maxSequence}. */
-final class SkipListCursor implements SortedRun {
+/** Reads the writes of a {@link KeyRun} above {@code flushedSequence} and up to {@code maxSequence}. */
+final class KeyRunCursor implements SortedRun {
     /** Bounds the time that a scan spends on superseded and invisible writes. */
     private static final int MAX_SKIPPED_NODE_COUNT = 8192;
 
-    /** The bounds and the direction of a scan, which the cursors of all lists share. */
+    /** The bounds and the direction of a scan, which the cursors of all runs share. */
     record Scan(SearchKey start, @Nullable SearchKey end, boolean descending, long flushedSequence, long maxSequence) {
         Scan(KeyRange range, boolean descending, long flushedSequence, long maxSequence) {
             this(
@@ -24,24 +23,28 @@ final class SkipListCursor implements SortedRun {
         }
     }
 
-    private final KeySkipList list;
+    private final KeyRun run;
     private final Scan scan;
     /** A write of the next key: in an ascending scan, the newest. */
-    private int node;
+    private int index;
 
     private @Nullable Entry entry;
     private int skippedCount;
 
-    SkipListCursor(KeySkipList list, Scan scan) {
-        this.list = list;
+    KeyRunCursor(KeyRun run, Scan scan) {
+        this.run = run;
         this.scan = scan;
-        node = scan.descending ? list.findLower(scan.end) : list.findCeiling(scan.start);
+        if (scan.descending) {
+            index = (scan.end == null ? run.getLength() : run.findCeiling(scan.end)) - 1;
+        } else {
+            index = run.findCeiling(scan.start);
+        }
     }
 
     @Override
     public Status pollStatus() {
         while (entry == null) {
-            if (node == NO_NODE || !isInRange()) {
+            if (index < 0 || index == run.getLength() || !isInRange()) {
                 return Status.EXHAUSTED;
             }
             if (skippedCount > MAX_SKIPPED_NODE_COUNT) {
@@ -64,23 +67,26 @@ final class SkipListCursor implements SortedRun {
 
     private boolean isInRange() {
         return scan.descending
-                ? list.compareKey(node, scan.start) >= 0
-                : scan.end == null || list.compareKey(node, scan.end) < 0;
+                ? run.compareKey(index, scan.start) >= 0
+                : scan.end == null || run.compareKey(index, scan.end) < 0;
     }
 
     /** Consumes the writes of one key. */
     private void readKey() {
-        byte[] bytes = list.readKey(node);
+        KeySegment segment = run.getSegment();
+        byte[] bytes = segment.readKey(run.getNode(index));
         SearchKey key = SearchKey.fromBytes(bytes);
-        int write = scan.descending ? list.findCeiling(key) : node;
-        for (; write != NO_NODE && list.compareKey(write, key) == 0; write = list.getNextNode(write)) {
-            long sequence = list.getSequence(write);
+        int newestIndex = scan.descending ? run.findCeiling(key) : index;
+        int writeIndex = newestIndex;
+        for (; writeIndex < run.getLength() && run.compareKey(writeIndex, key) == 0; writeIndex++) {
+            int node = run.getNode(writeIndex);
+            long sequence = segment.getSequence(node);
             if (entry == null && sequence <= scan.maxSequence && sequence > scan.flushedSequence) {
-                entry = list.createEntry(write, bytes);
+                entry = segment.createEntry(node, bytes);
             } else {
                 skippedCount++;
             }
         }
-        node = scan.descending ? list.findLower(key) : write;
+        index = scan.descending ? newestIndex - 1 : writeIndex;
     }
 }

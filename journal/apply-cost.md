@@ -1,0 +1,3 @@
+# What apply spends on a write
+
+**Decision: the keys of unflushed writes are kept in sorted runs that are merged, instead of skip lists.**
