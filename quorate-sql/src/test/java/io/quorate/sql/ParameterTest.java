@@ -52,7 +52,7 @@ class ParameterTest extends EngineTestBase {
     void storesNoReplacementCharacterInJsonDocument() {
         first.executeAll("CREATE TABLE p (id SERIAL PRIMARY KEY, doc JSON)");
         for (String value :
-                List.of("?", "CAST(? AS JSON)", "JSON_MERGE_PATCH('1', ?)", "JSON_SET('{}', CONCAT('$.', ?), 1)")) {
+                List.of("?", "CAST(? AS JSON)", "JSON_EXTRACT(?, '$')", "JSON_SET('{}', CONCAT('$.', ?), 1)")) {
             PreparedStatement insert = first.prepare("INSERT INTO p (doc) VALUES (" + value + ")");
 
             assertThat(first.execute(insert, new Text(new byte[] {'"', -1, '"'})))
