@@ -316,7 +316,8 @@ public final class Node implements AutoCloseable {
                         ioScheduler,
                         store,
                         migrations::hasUnfinishedMigration,
-                        () -> !conditions.getCondition().hasFlag(ConditionFlag.NOT_CAUGHT_UP)))
+                        () -> !conditions.getCondition().hasFlag(ConditionFlag.NOT_CAUGHT_UP),
+                        driver::setReplayDelayFactor))
                 .start(options.memoryProfile(), registry);
         resources.register(checks).startTasks(migrations::isBuildRunning, migrations::hasUnfinishedMigration);
         resources.register(PeriodicTask.start(

@@ -19,11 +19,10 @@ public final class CompactionDeferral implements AutoCloseable {
      * All levels above the last may together hold this share of the source's last levels. Leveled compaction leaves 11%
      * in each layout, and a node's files must stay within 2.3 times the table.
      */
-    static final double MAX_UPPER_LEVEL_SHARE = 0.28;
+    private static final double MAX_UPPER_LEVEL_SHARE = 0.28;
 
     private final List<Keyspace> sourceKeyspaces;
     private final List<TieredMerger> mergers;
-    private volatile @Nullable TieredMerger reclaimingMerger;
     private @Nullable PeriodicTask task;
 
     CompactionDeferral(Store store, List<Keyspace> sourceKeyspaces, List<Keyspace> candidates) {
@@ -56,17 +55,11 @@ public final class CompactionDeferral implements AutoCloseable {
         task = PeriodicTask.start("defer compactions", UPDATE_INTERVAL, update);
     }
 
-    /** Nothing is deferred while {@code isSpaceLow}. */
-    void updateKeyspaces(boolean isSpaceLow) {
-        reclaimingMerger = findReclaimingMerger();
-        mergers.forEach(merger -> merger.updateKeyspace(isSpaceLow, () -> merger.equals(reclaimingMerger)));
-    }
-
     /**
-     * Returns null while the upper levels are within their bound, and otherwise the merger that frees the most for each
-     * byte that it rewrites. Level 0 is not counted, because its size does not grow with the time.
+     * Nothing is deferred while {@code isSpaceLow}. Space beyond the bound is left to the merger that frees the most for
+     * each byte that it rewrites. Level 0 is not counted, because its size does not grow with the time.
      */
-    private @Nullable TieredMerger findReclaimingMerger() {
+    void updateKeyspaces(boolean isSpaceLow) {
         long totalUpperBytes = 0;
         double maxShare = 0;
         TieredMerger selected = null;
@@ -86,7 +79,10 @@ public final class CompactionDeferral implements AutoCloseable {
                 .map(Keyspace::measureLevelBytes)
                 .mapToLong(levelBytes -> levelBytes[levelBytes.length - 1])
                 .sum();
-        return totalUpperBytes > MAX_UPPER_LEVEL_SHARE * sourceBytes ? selected : null;
+        long excessBytes = Math.max(0, totalUpperBytes - (long) (MAX_UPPER_LEVEL_SHARE * sourceBytes));
+        for (TieredMerger merger : mergers) {
+            merger.updateKeyspace(isSpaceLow, merger.equals(selected) ? excessBytes : 0);
+        }
     }
 
     @Override

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
@@ -49,6 +50,7 @@ public final class Keyspace extends ReferenceCounted {
     private volatile long cachedSinceSequence = NOT_CACHED;
 
     private volatile @Nullable InheritedRows inheritedRows;
+    private volatile OptionalLong tieredExcessBytes = OptionalLong.empty();
     private final LongAdder scanCount = new LongAdder();
 
     Keyspace(Database database, KeyspaceName name, ColumnFamilyHandle handle) {
@@ -247,6 +249,15 @@ public final class Keyspace extends ReferenceCounted {
 
     int countLevel0Files() {
         return Integer.parseInt(readTextProperty("rocksdb.num-files-at-level0"));
+    }
+
+    /** Returns the space that a {@link TieredMerger} has yet to free, or nothing while RocksDB compacts the keyspace. */
+    OptionalLong getTieredExcessBytes() {
+        return tieredExcessBytes;
+    }
+
+    void setTieredExcessBytes(OptionalLong excessBytes) {
+        tieredExcessBytes = excessBytes;
     }
 
     /** Counts a read of a key range, which seeks in every sorted run. */

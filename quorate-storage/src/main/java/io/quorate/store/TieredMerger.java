@@ -1,7 +1,7 @@
 package io.quorate.store;
 
 import java.util.List;
-import java.util.function.BooleanSupplier;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.CompactionOptions;
 import org.rocksdb.MutableColumnFamilyOptions;
@@ -64,32 +64,37 @@ final class TieredMerger implements AutoCloseable {
     }
 
     /** Returns whether this merger, and not RocksDB, chooses the compactions. */
-    synchronized boolean isActive() {
-        return planner != null;
+    boolean isActive() {
+        return keyspace.getTieredExcessBytes().isPresent();
     }
 
     /**
      * Call it twice a second. It does not wait for a step.
      *
-     * @param mustReclaim whether upper levels should be merged into the last. It is asked again before such a step.
+     * @param excessBytes the space to free by merges into the last level
      */
-    synchronized void updateKeyspace(boolean isSpaceLow, BooleanSupplier mustReclaim) {
+    synchronized void updateKeyspace(boolean isSpaceLow, long excessBytes) {
         if (isClosed) {
             return;
         }
         int level0FileCount = keyspace.countLevel0Files();
         if (pollScans() || isSpaceLow || level0FileCount >= MAX_LEVEL_0_FILE_COUNT) {
             resumeCompactions();
-        } else if (remainingLeveledUpdateCount > 0) {
+            return;
+        }
+        if (remainingLeveledUpdateCount > 0) {
             remainingLeveledUpdateCount--;
-        } else if (planner == null) {
+            return;
+        }
+        keyspace.setTieredExcessBytes(OptionalLong.of(excessBytes));
+        MergePlanner current = planner;
+        if (current == null) {
             planner = new MergePlanner(options.getMaxCompactionBytes());
             setSuspended(true);
         } else if (!isMerging
-                && (hasChanged || level0FileCount >= MergePlanner.LEVEL_0_FILE_COUNT || mustReclaim.getAsBoolean())) {
-            MergePlanner current = planner;
+                && (hasChanged || level0FileCount >= MergePlanner.LEVEL_0_FILE_COUNT || excessBytes > 0)) {
             isMerging = true;
-            maintenance.scheduleMerge(keyspace, () -> runStep(current, mustReclaim));
+            maintenance.scheduleMerge(keyspace, () -> runStep(current));
         }
     }
 
@@ -100,10 +105,10 @@ final class TieredMerger implements AutoCloseable {
         return lastScanCount - previousCount > MAX_SCANS_PER_UPDATE;
     }
 
-    private void runStep(MergePlanner current, BooleanSupplier mustReclaim) {
+    private void runStep(MergePlanner current) {
         Outcome outcome = Outcome.FAILED;
         try {
-            outcome = isActive() ? tryStep(current, mustReclaim) : Outcome.NOTHING_DUE;
+            outcome = isActive() ? tryStep(current) : Outcome.NOTHING_DUE;
         } catch (RocksDBException | IllegalArgumentException e) {
             // The Java binding has no code for the status ColumnFamilyDropped, and throws the second exception for it.
             // RocksDB has recorded an I/O error or a damaged file as it does for its own compactions.
@@ -115,7 +120,7 @@ final class TieredMerger implements AutoCloseable {
         }
     }
 
-    private Outcome tryStep(MergePlanner current, BooleanSupplier mustReclaim) throws RocksDBException {
+    private Outcome tryStep(MergePlanner current) throws RocksDBException {
         TreeShape tree = TreeShape.readShape(keyspace);
         deletedBytes = tree.estimateDeletedBytes();
         if (tree.hasRunningCompaction()) {
@@ -124,12 +129,13 @@ final class TieredMerger implements AutoCloseable {
         }
         MergePlanner.Step step = current.planMerge(tree);
         if (step == null) {
-            if (!mustReclaim.getAsBoolean()) {
+            if (keyspace.getTieredExcessBytes().orElse(0) == 0) {
                 return Outcome.NOTHING_DUE;
             }
             step = current.planReclamation(tree);
             if (step == null) {
-                return Outcome.FAILED;
+                // The excess may be that of the time before the previous step.
+                return tree.sumBytes(1, tree.getLastLevel() - 1) == 0 ? Outcome.NOTHING_DUE : Outcome.FAILED;
             }
         }
         try (CompactionOptions compaction =
@@ -153,6 +159,7 @@ final class TieredMerger implements AutoCloseable {
     private void resumeCompactions() {
         remainingLeveledUpdateCount = LEVELED_UPDATE_COUNT;
         deletedBytes = 0;
+        keyspace.setTieredExcessBytes(OptionalLong.empty());
         if (planner != null) {
             planner = null;
             setSuspended(false);

@@ -44,7 +44,7 @@ class TieredMergerTest {
                 rows,
                 fixture.getStore().getMaintenance(),
                 fixture.getStore().getGeneration().database().getOptions());
-        merger.updateKeyspace(false, () -> false);
+        merger.updateKeyspace(false, 0);
     }
 
     @AfterEach
@@ -88,7 +88,7 @@ class TieredMergerTest {
     }
 
     @Test
-    void reclaimsUntilOnlyTheLastLevelIsLeftAndThenLeavesTheKeyspaceToRocksDb() throws RocksDBException {
+    void reclaimsUntilOnlyTheLastLevelIsLeft() throws RocksDBException {
         flushAndMergeGroup();
         flushAndMergeGroup();
         List<String> expectedRows = fixture.readRows();
@@ -98,10 +98,27 @@ class TieredMergerTest {
         }
 
         assertThat(listOccupiedLevels()).containsExactly(LAST_LEVEL);
-        assertThat(areCompactionsSuspended()).isTrue();
         assertThat(fixture.readRows()).isEqualTo(expectedRows);
         runStep(true);
-        assertThat(areCompactionsSuspended()).isFalse();
+        assertThat(areCompactionsSuspended()).isTrue();
+    }
+
+    @Test
+    void slowsAReplayOnlyWhileSpaceOrFilesWaitForAMerge() {
+        Store store = fixture.getStore();
+        long baseLevelBytes = store.getGeneration().database().getOptions().getBaseLevelBytes();
+        flushAndMergeGroup();
+        assertThat(ReplayThrottle.measureDelayFactor(store)).isZero();
+
+        merger.updateKeyspace(false, 3 * baseLevelBytes);
+        assertThat(ReplayThrottle.measureDelayFactor(store)).isEqualTo(2);
+        merger.updateKeyspace(false, 100 * baseLevelBytes);
+        assertThat(ReplayThrottle.measureDelayFactor(store)).isEqualTo(ReplayThrottle.MAX_DELAY_FACTOR);
+        runStep(false);
+        assertThat(ReplayThrottle.measureDelayFactor(store)).isZero();
+
+        flushFiles(ReplayThrottle.MAX_UNDELAYED_LEVEL_0_FILE_COUNT + 8, 2);
+        assertThat(ReplayThrottle.measureDelayFactor(store)).isEqualTo(4);
     }
 
     @ParameterizedTest
@@ -129,16 +146,16 @@ class TieredMergerTest {
     @ValueSource(booleans = {false, true})
     void leavesAKeyspaceToRocksDbWhileItIsScannedOften(boolean usesLookups) throws RocksDBException {
         scanRows(TieredMerger.MAX_SCANS_PER_UPDATE, usesLookups);
-        merger.updateKeyspace(false, () -> false);
+        merger.updateKeyspace(false, 0);
         assertThat(areCompactionsSuspended()).isTrue();
 
         scanRows(TieredMerger.MAX_SCANS_PER_UPDATE + 1, usesLookups);
         for (int update = 0; update <= TieredMerger.LEVELED_UPDATE_COUNT; update++) {
-            merger.updateKeyspace(false, () -> false);
+            merger.updateKeyspace(false, 0);
             assertThat(areCompactionsSuspended()).isFalse();
         }
 
-        merger.updateKeyspace(false, () -> false);
+        merger.updateKeyspace(false, 0);
         assertThat(areCompactionsSuspended()).isTrue();
     }
 
@@ -149,7 +166,7 @@ class TieredMergerTest {
         try {
             for (int file = 0; file < TieredMerger.MAX_LEVEL_0_FILE_COUNT; file++) {
                 flushFiles(1, 2);
-                merger.updateKeyspace(false, () -> false);
+                merger.updateKeyspace(false, 0);
             }
 
             waitForCompaction();
@@ -176,7 +193,7 @@ class TieredMergerTest {
         flushFiles(LEVEL_0_FILE_COUNT, 2);
         List<String> expectedRows = fixture.readRows();
 
-        merger.updateKeyspace(false, () -> false);
+        merger.updateKeyspace(false, 0);
         merger.close();
         fixture.crashAndReopen();
 
@@ -221,7 +238,7 @@ class TieredMergerTest {
     }
 
     private void runStep(boolean mustReclaim) {
-        merger.updateKeyspace(false, () -> mustReclaim);
+        merger.updateKeyspace(false, mustReclaim ? 1 : 0);
         waitForStep();
     }
 

@@ -8,20 +8,27 @@ import io.quorate.platform.BlockReadStatistics;
 import io.quorate.platform.CompactionPacer;
 import io.quorate.platform.FileDeleter;
 import io.quorate.platform.IoScheduler;
+import io.quorate.store.ReplayThrottle;
 import io.quorate.store.Store;
 import io.quorate.store.WriteRateControl;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
+import java.util.function.DoubleConsumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Runs a node's {@link IoScheduler}, and paces its flushes and compactions. */
+/** Runs a node's {@link IoScheduler}, and paces its flushes, its compactions and a long replay. */
 public final class DiskScheduling implements AutoCloseable {
     /** Many nodes of the small profile share a host, so they wake less often. */
     private static final Duration SMALL_PROFILE_INTERVAL = Duration.ofMillis(500);
 
     private static final Duration STANDARD_INTERVAL = Duration.ofMillis(100);
 
+    /** A measurement reads the statistics of every keyspace. */
+    private static final Duration REPLAY_INTERVAL = Duration.ofSeconds(1);
+
+    private final Store store;
+    private final DoubleConsumer replayDelaySetter;
     private final IoScheduler scheduler;
     private final WriteRateControl writeRateControl;
     private final BooleanSupplier hasMigration;
@@ -30,10 +37,17 @@ public final class DiskScheduling implements AutoCloseable {
     private long readCount = BlockReadStatistics.getReadCount();
     private long readNanos = BlockReadStatistics.getLatencyNanos();
     private long intervalStartNanos = System.nanoTime();
+    private long replayMeasurementNanos = intervalStartNanos;
     private volatile long compactionBytesPerSecond = CompactionPacer.UNLIMITED_BYTES_PER_SECOND;
 
     public DiskScheduling(
-            IoScheduler scheduler, Store store, BooleanSupplier hasMigration, BooleanSupplier isCaughtUp) {
+            IoScheduler scheduler,
+            Store store,
+            BooleanSupplier hasMigration,
+            BooleanSupplier isCaughtUp,
+            DoubleConsumer replayDelaySetter) {
+        this.store = store;
+        this.replayDelaySetter = replayDelaySetter;
         catchUp = new CatchUpDetector(isCaughtUp, System.nanoTime());
         this.scheduler = scheduler;
         this.hasMigration = hasMigration;
@@ -78,6 +92,7 @@ public final class DiskScheduling implements AutoCloseable {
         if (isCatchUpLong) {
             scheduler.raiseRate();
         }
+        updateReplayDelay(isCatchUpLong);
 
         long previousStartNanos = intervalStartNanos;
         intervalStartNanos = System.nanoTime();
@@ -86,6 +101,15 @@ public final class DiskScheduling implements AutoCloseable {
                 scheduler.getMeanSyncNanos(),
                 hasMigration.getAsBoolean(),
                 isCatchUpLong || FileDeleter.PROCESS.isSpaceLow());
+    }
+
+    private void updateReplayDelay(boolean isCatchUpLong) {
+        if (!isCatchUpLong) {
+            replayDelaySetter.accept(0);
+        } else if (intervalStartNanos - replayMeasurementNanos >= REPLAY_INTERVAL.toNanos()) {
+            replayMeasurementNanos = intervalStartNanos;
+            replayDelaySetter.accept(ReplayThrottle.measureDelayFactor(store));
+        }
     }
 
     @Override

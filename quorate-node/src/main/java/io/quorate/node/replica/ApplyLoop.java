@@ -66,6 +66,9 @@ public final class ApplyLoop implements ApplyExecutor, ApplyQueue, AutoCloseable
         }
     }
 
+    /** Far below the time after which apply counts as stalled. */
+    static final long MAX_REPLAY_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
     private final Store store;
     private final Applier applier;
     private final Pacer pacer;
@@ -92,6 +95,8 @@ public final class ApplyLoop implements ApplyExecutor, ApplyQueue, AutoCloseable
     private volatile long logBaseIndex;
     private volatile long cutOverCommitNanos = System.nanoTime();
     private volatile long delayNanos;
+    private volatile double replayDelayFactor;
+    private long replayPauseEndNanos = System.nanoTime();
     private volatile boolean reportsLag;
     private volatile boolean blocked;
     private volatile boolean closed;
@@ -230,6 +235,11 @@ public final class ApplyLoop implements ApplyExecutor, ApplyQueue, AutoCloseable
         return result;
     }
 
+    /** Pauses apply after each write for {@code factor} times the duration of that write. Tasks run meanwhile. */
+    void setReplayDelayFactor(double factor) {
+        replayDelayFactor = factor;
+    }
+
     private void runLoop() {
         try {
             long writeNanos = 0;
@@ -333,6 +343,9 @@ public final class ApplyLoop implements ApplyExecutor, ApplyQueue, AutoCloseable
             return deferralEndNanos - startNanos;
         }
         deferring = false;
+        if (replayDelayFactor > 0 && startNanos - replayPauseEndNanos < 0) {
+            return replayPauseEndNanos - startNanos;
+        }
         CommittedBatch oldest = batches.peek();
         if (oldest == null) {
             return Long.MAX_VALUE;
@@ -373,6 +386,9 @@ public final class ApplyLoop implements ApplyExecutor, ApplyQueue, AutoCloseable
         }
         deferralEndNanos =
                 startNanos + Math.min(MAX_DEFERRAL_NANOS, (index - previousIndex - 1) * DEFERRAL_NANOS_PER_ENTRY);
+        long endNanos = System.nanoTime();
+        replayPauseEndNanos =
+                endNanos + Math.min(MAX_REPLAY_PAUSE_NANOS, (long) (replayDelayFactor * (endNanos - startNanos)));
         progressListener.run();
         return blocked ? BLOCKED_RETRY_NANOS : 0;
     }

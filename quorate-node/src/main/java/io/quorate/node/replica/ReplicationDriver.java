@@ -121,6 +121,8 @@ public final class ReplicationDriver implements AutoCloseable {
     /** While false, the apply thread does not wake this one, and the next poll reads the applied index. */
     private volatile boolean awaitingApply;
 
+    private volatile double replayDelayFactor;
+
     public ReplicationDriver(NodeConfig node, ReplicationSettings settings, Dependencies dependencies) {
         NodeId id = new NodeId(node.id());
         RecoveredState recovered = dependencies
@@ -244,6 +246,11 @@ public final class ReplicationDriver implements AutoCloseable {
         executor.execute(() -> protocol.setFullPeers(peers));
     }
 
+    /** See {@link ApplyLoop#setReplayDelayFactor}. It applies only while this node follows a primary. */
+    public void setReplayDelayFactor(double factor) {
+        replayDelayFactor = factor;
+    }
+
     /** See {@link DurableLog#isDiskFull}. */
     public boolean isLogWaitingForSpace() {
         return log.isDiskFull();
@@ -286,6 +293,9 @@ public final class ReplicationDriver implements AutoCloseable {
 
         Role role = state.getRoleState().role();
         applyLoop.setDelayNanos(role == Role.REPLICA ? handle.getApplyDelayNanos() : 0);
+        // Without a primary, the group may be waiting for this node's tables.
+        applyLoop.setReplayDelayFactor(
+                role == Role.REPLICA && state.getRoleState().primary() != null ? replayDelayFactor : 0);
         boolean paused =
                 tableRepair.isApplyPaused() && !replies.hasUnqueuedCommits() && !commits.hasReadsAwaitingApply();
         feeder.queueEntries(paused ? Long.MAX_VALUE : snapshotIndex);

@@ -126,6 +126,21 @@ class ApplyLoopTest {
     }
 
     @Test
+    void pausesASlowedReplayAfterEachWriteButNotForEver() {
+        applyLoop.setReplayDelayFactor(Double.MAX_VALUE);
+        long startNanos = System.nanoTime();
+
+        for (int index = 1; index <= 2; index++) {
+            long commitIndex = index;
+            feeder.advanceCommitIndex(commitIndex);
+            feeder.queueEntries(0);
+            waitUntil("the entry is applied", () -> store.getAppliedIndex() == commitIndex);
+        }
+
+        assertThat(System.nanoTime() - startNanos).isGreaterThanOrEqualTo(ApplyLoop.MAX_REPLAY_PAUSE_NANOS);
+    }
+
+    @Test
     void lowersReadinessAsSoonAsFewLargeEntriesOverflowTheQueue() {
         ApplyFeeder largeEntryFeeder = new ApplyFeeder(
                 (index, _) -> List.of(new LogEntry(1, index, EntryKind.EPOCH_START, new byte[1 << 20])),
