@@ -5,8 +5,11 @@ import io.quorate.base.OperationException;
 import io.quorate.cluster.GroupConfig;
 import io.quorate.cluster.admin.ClusterClient;
 import io.quorate.cluster.admin.Empty;
+import io.quorate.cluster.admin.archive.ArchiveAccess;
 import io.quorate.cluster.admin.archive.ArchiveApi;
 import java.time.Duration;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -14,6 +17,8 @@ import picocli.CommandLine.Option;
 /** {@code quorate archive enable}. */
 @Command(name = "enable", description = "Start to archive the log and base backups, or change the settings.")
 final class EnableCommand extends SettingsCommand {
+    private static final Duration DEFAULT_RETENTION = Duration.ofDays(7);
+    private static final Duration DEFAULT_BACKUP_INTERVAL = Duration.ofHours(6);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
     /** Outlasts the retries after a failover or a restart. */
@@ -29,14 +34,14 @@ final class EnableCommand extends SettingsCommand {
     @Option(
             names = "--retention",
             paramLabel = "DURATION",
-            description = "How far back a restore can go (default: 7d).")
-    private Duration retention = Duration.ofDays(7);
+            description = "How far back a restore can go (default: unchanged, at first 7d).")
+    private @Nullable Duration retention;
 
     @Option(
             names = "--backup-interval",
             paramLabel = "DURATION",
-            description = "The time between base backups (default: 6h).")
-    private Duration backupInterval = Duration.ofHours(6);
+            description = "The time between base backups (default: unchanged, at first 6h).")
+    private @Nullable Duration backupInterval;
 
     @Option(names = "--wait", description = "Return once a restore is possible.")
     private boolean waits;
@@ -53,17 +58,30 @@ final class EnableCommand extends SettingsCommand {
             printDiagnostic("created the key %s. Keep a copy outside this cluster: nothing can be restored without it."
                     .formatted(secrets.getKeyFile(getCluster())));
         }
-        ArchiveApi.EnableRequest request =
-                new ArchiveApi.EnableRequest(secrets.readAccess(getCluster(), target), retention, backupInterval);
+        ArchiveAccess access = secrets.readAccess(getCluster(), target);
         Deadline deadline = startOptionalDeadline();
         changeGroups("enabled", group -> {
-            client.callPrimary(group, ArchiveApi.ENABLE, request, getTimeout());
+            client.callPrimary(group, ArchiveApi.ENABLE, createRequest(group, access), getTimeout());
             LocationFiles.writeLocation(getCluster(), group.name(), target);
             secrets.saveS3OptionsPath(getCluster(), target);
             if (waits) {
                 waitUntilRestorable(group, deadline);
             }
         });
+    }
+
+    /** An omitted option keeps the group's setting, because a shorter retention deletes objects at once. */
+    private ArchiveApi.EnableRequest createRequest(GroupConfig group, ArchiveAccess access) {
+        ArchiveApi.Status status = getClient().callPrimary(group, ArchiveApi.STATUS, Empty.INSTANCE, getTimeout());
+        Optional<Duration> knownRetention =
+                Optional.ofNullable(retention).or(() -> Optional.ofNullable(status.retention()));
+        return new ArchiveApi.EnableRequest(
+                access,
+                knownRetention.orElse(DEFAULT_RETENTION),
+                Optional.ofNullable(backupInterval)
+                        .or(() -> Optional.ofNullable(status.backupInterval()))
+                        .orElse(DEFAULT_BACKUP_INTERVAL),
+                knownRetention.isEmpty());
     }
 
     private void waitUntilRestorable(GroupConfig group, Deadline deadline) {

@@ -213,6 +213,28 @@ final class RestoreCommand extends ReadingCommand {
                 .or(() -> findOwnGroupId(group, status, timelines).filter(id -> isOwnArchive(archive, timelines, id)))
                 .map(HexFormat::fromHexDigitsToLong)
                 .orElse(null);
+        List<Timeline.Window> windows = planWindows(timelines, point, currentGroupId);
+        long selectedId = windows.getFirst().base().groupId();
+        if (currentGroupId != null && currentGroupId != selectedId) {
+            findAncestorIds(archive, currentGroupId, status)
+                    .ifPresent(ids -> RestorePlanner.checkLineage(timelines, selectedId, currentGroupId, ids));
+        }
+        return windows;
+    }
+
+    /** Returns nothing if neither the primary nor a base backup of {@code ownGroupId} reports them. */
+    private static Optional<List<Long>> findAncestorIds(
+            Archive archive, long ownGroupId, Optional<ArchiveApi.Status> status) {
+        return status.map(ArchiveApi.Status::ancestorIds)
+                .map(ids -> ids.stream().map(HexFormat::fromHexDigitsToLong).toList())
+                .or(() -> archive.listBases(ownGroupId).reversed().stream()
+                        .findFirst()
+                        .flatMap(base -> BaseManifest.findManifest(archive, base))
+                        .map(BaseManifest::ancestorIds));
+    }
+
+    private List<Timeline.Window> planWindows(
+            List<Timeline> timelines, RestorePoint point, @Nullable Long currentGroupId) {
         try {
             return RestorePlanner.planRestore(timelines, point, currentGroupId);
         } catch (OperationException e) {

@@ -13,7 +13,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class ReadingCommandTest {
     private static Optional<ArchiveApi.Status> createStatus(double lagSeconds, String... errors) {
-        return Optional.of(new ArchiveApi.Status("1", "/a", null, null, 1L, lagSeconds, true, null, List.of(errors)));
+        return Optional.of(
+                new ArchiveApi.Status("1", "/a", null, null, 1L, lagSeconds, true, null, List.of(errors), null));
     }
 
     @Test

@@ -13,7 +13,9 @@ import io.quorate.node.peer.PeerNetwork;
 import io.quorate.node.replica.Replica;
 import io.quorate.node.storage.DataDirectory;
 import io.quorate.platform.IoBudget;
+import io.quorate.store.ReadView;
 import io.quorate.store.Store;
+import io.quorate.store.payload.Ancestor;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -44,6 +46,15 @@ public record ArchiveHost(
     /** Returns once the entry is applied on this node, or throws {@link SqlException}. */
     void commitPayload(long epoch, byte[] payload) {
         Futures.joinFuture(CommitService.adaptCallback(callback -> commits.submit(epoch, payload, callback)));
+    }
+
+    /** Returns the group ids whose data this group continues, oldest first. */
+    List<Long> listAncestorIds() {
+        try (ReadView view = store.openReadView()) {
+            return view.getHistory().listAncestors().stream()
+                    .map(Ancestor::groupId)
+                    .toList();
+        }
     }
 
     /** Opens the archive. A directory on the tables' file system takes no objects while that is low on space. */

@@ -75,8 +75,7 @@ public final class ArchiveService implements AutoCloseable {
         GaugeWithCallback.builder()
                 .name("quorate_archive_lag_seconds")
                 .help("On the primary of an archived group: the time since which the archive may lack entries")
-                .callback(
-                        gauge -> Optional.ofNullable(readStatus().lagSeconds()).ifPresent(gauge::call))
+                .callback(gauge -> findLagSeconds().ifPresent(gauge::call))
                 .register(registry);
         GaugeWithCallback.builder()
                 .name("quorate_archive_errors")
@@ -95,6 +94,7 @@ public final class ArchiveService implements AutoCloseable {
                 || request.backupInterval().compareTo(MIN_PERIOD) < 0) {
             throw OperationException.ofInvalidInput("the retention period and the backup interval must be at least 1s");
         }
+        Duration retention;
         try (Archive archive = host.openArchive(request.access())) {
             ArchiveSettings previous = record.findSettings();
             // A new descriptor in an empty mount point would end the alert, and send the log to the local disk.
@@ -107,16 +107,28 @@ public final class ArchiveService implements AutoCloseable {
                                 .formatted(previous.location(), host.config().id()));
             }
             archive.initialize();
+            retention = selectRetention(archive, request);
         }
-        return changeSettings(epoch, createSettings(request));
+        return changeSettings(epoch, createSettings(request.access(), retention, request.backupInterval()));
     }
 
-    private ArchiveSettings createSettings(ArchiveApi.EnableRequest request) {
+    /** After {@code archive disable}, only the archive has the retention, as its sum with the backup interval of that time. */
+    private Duration selectRetention(Archive archive, ArchiveApi.EnableRequest request) {
+        if (!request.defaultRetention()) {
+            return request.retention();
+        }
+        return archive.findRetention(host.groupId().getAsLong())
+                .filter(recorded -> recorded.compareTo(request.retention()) > 0
+                        && !recorded.equals(request.retention().plus(request.backupInterval())))
+                .orElse(request.retention());
+    }
+
+    private ArchiveSettings createSettings(ArchiveAccess access, Duration retention, Duration backupInterval) {
         return new ArchiveSettings(
-                request.access().location(),
-                Base64.getEncoder().encodeToString(cipher.sealSecret(Json.MAPPER.writeValueAsBytes(request.access()))),
-                request.retention(),
-                request.backupInterval());
+                access.location(),
+                Base64.getEncoder().encodeToString(cipher.sealSecret(Json.MAPPER.writeValueAsBytes(access))),
+                retention,
+                backupInterval);
     }
 
     private synchronized Empty changeSettings(long epoch, @Nullable ArchiveSettings settings) {
@@ -166,8 +178,8 @@ public final class ArchiveService implements AutoCloseable {
         } else if (!cipher.usesCurrentToken(Base64.getDecoder().decode(settings.sealedAccess()))) {
             host.commitPayload(
                     epoch,
-                    SettingsRecord.encodeEntry(createSettings(new ArchiveApi.EnableRequest(
-                            openAccess(settings), settings.retention(), settings.backupInterval()))));
+                    SettingsRecord.encodeEntry(
+                            createSettings(openAccess(settings), settings.retention(), settings.backupInterval())));
         } else if (session == null) {
             session = new ArchiveSession(host, epoch, settings, host.openArchive(openAccess(settings)), backupWriter);
         }
@@ -191,6 +203,8 @@ public final class ArchiveService implements AutoCloseable {
     }
 
     private ArchiveApi.Status readStatus() {
+        List<String> ancestorIds =
+                host.listAncestorIds().stream().map(NodeStatus::formatGroupId).toList();
         Optional<ArchiveSettings> settings = Optional.ofNullable(record.findSettings());
         Optional<ArchiveSession> current = Optional.ofNullable(session);
         return new ArchiveApi.Status(
@@ -199,11 +213,16 @@ public final class ArchiveService implements AutoCloseable {
                 settings.map(ArchiveSettings::retention).orElse(null),
                 settings.map(ArchiveSettings::backupInterval).orElse(null),
                 current.map(running -> running.getLog().getArchivedIndex()).orElse(null),
-                current.map(running -> running.getLog().getLag().toMillis() / 1000.0)
-                        .orElse(null),
+                findLagSeconds().orElse(null),
                 current.filter(running -> running.getBackups().isRestorable()).isPresent(),
                 current.map(running -> running.getBackups().findBackupNode()).orElse(null),
-                listErrors());
+                listErrors(),
+                ancestorIds);
+    }
+
+    private Optional<Double> findLagSeconds() {
+        return Optional.ofNullable(session)
+                .map(running -> running.getLog().getLag().toMillis() / 1000.0);
     }
 
     private List<String> listErrors() {

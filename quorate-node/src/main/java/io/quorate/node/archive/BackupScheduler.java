@@ -15,8 +15,6 @@ import io.quorate.node.peer.RequestChannel;
 import io.quorate.platform.Threads;
 import io.quorate.replication.Member;
 import io.quorate.replication.NodeId;
-import io.quorate.store.ReadView;
-import io.quorate.store.payload.Ancestor;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
@@ -28,7 +26,6 @@ import java.util.StringJoiner;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -154,15 +151,7 @@ final class BackupScheduler {
                     clock.computeCutoffMicros(context.settings().retention()));
         }
         if (context.isActive().getAsBoolean() && isRestorable()) {
-            Pruner.pruneAncestors(context.archive(), timelines, current, listAncestorIds(), clock);
-        }
-    }
-
-    private Set<Long> listAncestorIds() {
-        try (ReadView view = host.store().openReadView()) {
-            return view.getHistory().listAncestors().stream()
-                    .map(Ancestor::groupId)
-                    .collect(Collectors.toSet());
+            Pruner.pruneAncestors(context.archive(), timelines, current, Set.copyOf(host.listAncestorIds()), clock);
         }
     }
 

@@ -161,7 +161,8 @@ final class BaseBackupWriter {
                 host.credentials().clusterId(),
                 host.config().id(),
                 host.commits().getCurrentEpoch(),
-                files);
+                files,
+                host.listAncestorIds());
         if (!archive.listFileParts(groupId).containsAll(manifest.listParts(groupId))) {
             throw OperationException.ofFailure("a file was deleted from the archive during the backup");
         }

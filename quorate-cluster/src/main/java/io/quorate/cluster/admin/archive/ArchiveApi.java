@@ -42,7 +42,9 @@ public final class ArchiveApi {
 
     private ArchiveApi() {}
 
-    public record EnableRequest(ArchiveAccess access, Duration retention, Duration backupInterval) {}
+    /** With {@code defaultRetention}, a longer retention that the archive has recorded overrides {@code retention}. */
+    public record EnableRequest(
+            ArchiveAccess access, Duration retention, Duration backupInterval, boolean defaultRetention) {}
 
     /**
      * The state of a group's archiver.
@@ -51,6 +53,7 @@ public final class ArchiveApi {
      * @param lagSeconds the archive has every entry that the primary had applied this long ago
      * @param restorable whether a base backup and the log lead to {@code archivedIndex}
      * @param backupNode the node that is writing a base backup
+     * @param ancestorIds the group ids whose data this one continues; null from release 0.3.0
      */
     public record Status(
             String groupId,
@@ -61,7 +64,8 @@ public final class ArchiveApi {
             @Nullable Double lagSeconds,
             boolean restorable,
             @Nullable String backupNode,
-            List<String> errors) {}
+            List<String> errors,
+            @Nullable List<String> ancestorIds) {}
 
     public record TableName(String database, String name) {
         @Override

@@ -83,6 +83,11 @@ public final class Archive implements AutoCloseable {
         writeObject(name, ByteBuffer.allocate(0));
     }
 
+    /** Returns the duration of the timeline's last {@link #writeRetention}. */
+    public Optional<Duration> findRetention(long groupId) {
+        return new Timeline(groupId, listNames(ObjectName.Retention.formatDirectory(groupId))).findRetention();
+    }
+
     /** Records that the timeline needs its objects for {@code duration}, in place of an earlier duration. */
     public void writeRetention(long groupId, Duration duration) {
         List<ObjectName> previous = listNames(ObjectName.Retention.formatDirectory(groupId));

@@ -6,9 +6,19 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
-/** The files of a base backup. It is written last, and may list files that an earlier backup of {@code node} has uploaded. */
-public record BaseManifest(UUID clusterId, String node, long epoch, List<StoredFile> files) {
+/**
+ * The files of a base backup. It is written last, and may list files that an earlier backup of {@code node} has uploaded.
+ *
+ * @param ancestorIds the group ids whose data the timeline continues; null from release 0.3.0
+ */
+public record BaseManifest(
+        UUID clusterId,
+        String node,
+        long epoch,
+        List<StoredFile> files,
+        @Nullable List<Long> ancestorIds) {
     /** On one node, {@code name}, {@code byteCount} and {@code modificationTime} identify the content of a table file. */
     public record StoredFile(String name, long byteCount, Instant modificationTime, long uploadMicros, long fileId) {
         public List<ObjectName.FilePart> listParts(long groupId) {

@@ -77,6 +77,25 @@ public final class RestorePlanner {
         return candidate;
     }
 
+    /**
+     * Refuses the timeline {@code selectedId} if it may be that of an earlier group with the same name. It must be {@code
+     * currentId}, one of its {@code ancestorIds}, or follow an ancestor's timeline, as a generation does that a restore has replaced.
+     */
+    public static void checkLineage(List<Timeline> timelines, long selectedId, long currentId, List<Long> ancestorIds) {
+        boolean followsAncestor = timelines.stream()
+                .filter(selected -> selected.getGroupId() == selectedId)
+                .anyMatch(selected -> timelines.stream()
+                        .anyMatch(other -> ancestorIds.contains(other.getGroupId()) && other.startsBefore(selected)));
+        if (selectedId != currentId && !ancestorIds.contains(selectedId) && !followsAncestor) {
+            throw OperationException.ofRefusal(
+                    "only group_id=%s has that point, and the group's group_id=%s does not descend from it, so it may be an earlier group with this name; to use it, pass --group-id: %s"
+                            .formatted(
+                                    NodeStatus.formatGroupId(selectedId),
+                                    NodeStatus.formatGroupId(currentId),
+                                    describeWindows(timelines)));
+        }
+    }
+
     private static boolean hasPoint(Timeline timeline, RestorePoint point) {
         return timeline.listWindows().stream().anyMatch(window -> point.isWithin(timeline, window));
     }

@@ -71,7 +71,7 @@ class ArchiveTest {
 
     private ObjectName.Base writeBase(long index, BaseManifest.StoredFile... files) {
         ObjectName.Base name = new ObjectName.Base(GROUP_ID, index, 10 * index);
-        archive.writeJson(name, new BaseManifest(new UUID(0, 0), "n1", 1, List.of(files)));
+        archive.writeJson(name, new BaseManifest(new UUID(0, 0), "n1", 1, List.of(files), null));
         return name;
     }
 

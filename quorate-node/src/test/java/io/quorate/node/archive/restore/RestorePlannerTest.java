@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** The entry at each index has ten times that index as its commit time. */
@@ -163,6 +164,21 @@ class RestorePlannerTest {
         assertThat(RestorePlanner.isDisputed(withCopy, 2)).isTrue();
         assertThat(RestorePlanner.isDisputed(withSuccessor, 1)).isTrue();
         assertThat(RestorePlanner.isDisputed(withSuccessor, 2)).isFalse();
+    }
+
+    @Test
+    void acceptsOnlyAncestorsAndTheGenerationsThatFollowOne() {
+        List<Timeline> timelines = LongStream.rangeClosed(1, 4)
+                .mapToObj(id -> new Timeline(id, List.of(new ObjectName.Base(id, 5, 100 * id))))
+                .toList();
+
+        for (long selectedId : List.of(2L, 3L, 4L)) {
+            RestorePlanner.checkLineage(timelines, selectedId, 4, List.of(2L));
+        }
+        assertThatThrownBy(() -> RestorePlanner.checkLineage(timelines, 1, 4, List.of(2L)))
+                .hasMessageContaining("only group_id=0000000000000001");
+        assertThatThrownBy(() -> RestorePlanner.checkLineage(timelines, 3, 4, List.of()))
+                .hasMessageContaining("--group-id");
     }
 
     @Test
