@@ -128,7 +128,7 @@ final class RouterSession implements CommandHandler, NodeStream.Listener {
     void scheduleRouteCheck() {
         eventLoop.execute(() -> {
             RoutingTable table = group.getTable();
-            if (node != null && policy.isRouteLost(table, node.getRoute())) {
+            if (node != null && (isGenerationReplaced(table.groupId()) || policy.isRouteLost(table, node.getRoute()))) {
                 // Neither a later epoch nor another attachment will fence the request before the client gets its error.
                 if (hasUnknownOutcome()
                         && table.refusal() != null
@@ -318,9 +318,13 @@ final class RouterSession implements CommandHandler, NodeStream.Listener {
                 : target.attachedRoute == null;
     }
 
+    private boolean isGenerationReplaced(@Nullable String currentGroupId) {
+        return loginAccepted && groupId != null && currentGroupId != null && !currentGroupId.equals(groupId);
+    }
+
     /** Returns whether it has closed the session, whose reads, writes and locks may not exist in {@code currentGroupId}. */
     private boolean closeIfGenerationReplaced(@Nullable String currentGroupId) {
-        if (!loginAccepted || groupId == null || currentGroupId == null || currentGroupId.equals(groupId)) {
+        if (!isGenerationReplaced(currentGroupId)) {
             return false;
         }
         client.closeWithError(createRequestError("it was recovered or restored during this session; connect again"));
@@ -388,6 +392,11 @@ final class RouterSession implements CommandHandler, NodeStream.Listener {
     }
 
     private void handleResponse(PendingRequest answered, RelayMessage.Response response) {
+        // The response can precede the route check that the new table has scheduled.
+        if (isGenerationReplaced(group.getTable().groupId())) {
+            handleNodeFailure("it holds a replaced generation");
+            return;
+        }
         state.applyUpdate(response.update());
         releasePrimaryReadPermit();
         idleSinceNanos = System.nanoTime();

@@ -188,7 +188,20 @@ class RepeatedRecoveryIT {
         waitForRowsThroughRouter(SECOND_ROW_COUNT);
         resumption.join();
 
-        try (Connection session = connectToRouter()) {
+        try (Connection session = connectToRouter();
+                Connection waitingSession = connectToRouter();
+                Connection lockHolder = cluster.connectToNode(SECOND_ID)) {
+            executeSql(lockHolder, "BEGIN", "UPDATE shop.items SET label = 'held' WHERE id = 1");
+            String update = "UPDATE shop.items SET label = 'waiting' WHERE id = 1";
+            CompletableFuture<Throwable> updateError = CompletableFuture.supplyAsync(
+                    () -> catchThrowable(() -> executeSql(waitingSession, update)), Thread::startVirtualThread);
+            Polling.waitUntil(
+                    "the update has reached the second generation",
+                    () -> queryLong(
+                                    lockHolder,
+                                    "SELECT COUNT(*) FROM information_schema.PROCESSLIST WHERE INFO LIKE 'UPDATE %'")
+                            == 1);
+
             // The first generation has the lower epochs, so its primary does not look like a successor.
             ClusterFileEditor.writeGeneration(
                     outdatedHosts.getConfig().file(), GROUP, new GenerationId(3, firstGroupId));
@@ -200,6 +213,12 @@ class RepeatedRecoveryIT {
                 }
             });
 
+            executeSql(lockHolder, "ROLLBACK");
+            assertThat(updateError.join())
+                    .as("a write that the second generation had received")
+                    .isInstanceOfSatisfying(
+                            SQLException.class,
+                            error -> assertThat(error.getErrorCode()).isEqualTo(1180));
             assertThat(catchThrowable(() -> executeSql(session, "DELETE FROM shop.items")))
                     .as("a write by a session of the second generation")
                     .isInstanceOf(SQLException.class);
