@@ -9,6 +9,6 @@
 **Fix.** It records the generation whenever the source follows a primary of a recovery that a node names and the file lacks. Without a primary, it is a new recovery as before.
 The repetition refers to `status` for the remaining steps: my first version still told the operator to empty the nodes that had joined.
 
-**Limit.** Until the files name the generation, only the source stores its counter. `status` warns of the difference.
+Until the files named the generation, [only the source stored its counter](bug-joined-nodes-forget-generation.md).
 
 **Test.** `RecoverySourceIT.completesInterruptedRecoveryAfterOtherNodesHaveJoined`.

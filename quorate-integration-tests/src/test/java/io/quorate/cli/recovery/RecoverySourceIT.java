@@ -89,6 +89,37 @@ class RecoverySourceIT {
     }
 
     @Test
+    void continuesInterruptedSecondRecoveryWithoutItsSource() throws SQLException {
+        killNodes(secondId, thirdId);
+        recoverFrom(firstId).assertExitCode(0);
+        addSecondCopy();
+        List<String> joiningIds = List.of(firstId, thirdId);
+        joiningIds.forEach(table::eraseNode);
+        sendRecoveryRequest(
+                secondId,
+                Stream.of(secondId, firstId, thirdId)
+                        .map(id -> GroupMember.fromConfig(cluster.getConfig().getNode(id)))
+                        .toList());
+        joiningIds.forEach(cluster::startProcess);
+        Polling.waitUntil("every node has a vote", () -> table.listVoterIds().size() == 3);
+        table.assertCompleteOnEveryMember();
+
+        killNodes(firstId, secondId, thirdId);
+        joiningIds.forEach(cluster::startProcess);
+
+        assertThat(cluster.waitForPrimary(GROUP)).isIn(joiningIds);
+        table.insertRows(10);
+        recoverFrom(firstId).assertExitCode(0);
+        assertThat(ClusterFile.read(cluster.getConfig().file()).getGroup(GROUP).generation())
+                .isEqualTo(new GenerationId(
+                        2,
+                        cluster.readGroup(GROUP)
+                                .findPrimaryStatus()
+                                .orElseThrow()
+                                .groupId()));
+    }
+
+    @Test
     void refusesEarlierGenerationAndCompletesInterruptedRecovery() throws SQLException {
         killNodes(secondId, thirdId);
         recoverFrom(firstId).assertExitCode(0);

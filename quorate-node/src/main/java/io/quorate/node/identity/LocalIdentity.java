@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class LocalIdentity {
     /**
      * @param name the group to which the data belongs, which is not {@code group} if the node has moved with its data
-     * @param group the node's group in the cluster file, with the generation of a later recovery from this node
+     * @param group the node's group in the cluster file, with the later generation that this node has started or joined
      */
     record Snapshot(long groupId, String name, GroupConfig group) {
         boolean hasMoved() {
@@ -58,7 +58,7 @@ final class LocalIdentity {
         }
     }
 
-    /** Returns the generation of a recovery from this node while the cluster file lacks it. The first needs no record. */
+    /** Returns the generation that this node has started or joined while the cluster file lacks it. The first needs no record. */
     synchronized @Nullable GenerationId findUnrecordedGeneration() {
         return recoveredGeneration != null && recoveredGeneration.number() > 1 ? recoveredGeneration : null;
     }
@@ -80,14 +80,21 @@ final class LocalIdentity {
                     NodeStatus.formatGroupId(groupId),
                     Stream.of(group.generation(), reportedGeneration, recoveredGeneration)
                             .flatMap(Stream::ofNullable));
+        } else if (groupId != lastGroupId
+                && reportedGeneration != null
+                && reportedGeneration.number() > 1
+                && reportedGeneration.groupId().equals(NodeStatus.formatGroupId(groupId))) {
+            // The node has joined on another node's report, and must not depend on that node.
+            recoveredGeneration = reportedGeneration;
         }
         lastGroupId = groupId;
         GenerationId listed = group.generation();
         if (recoveredGeneration != null && listed != null && listed.number() >= recoveredGeneration.number()) {
             recoveredGeneration = null;
         }
-        GenerationId named = recoveredGeneration == null ? listed : recoveredGeneration;
         String storedName = storedNameReader.apply(groupId);
+        boolean hasOtherName = storedName != null && !storedName.equals(group.name());
+        GenerationId named = recoveredGeneration == null || hasOtherName ? listed : recoveredGeneration;
         // A file that names this data under another name renames the group.
         boolean isNamed = named != null && named.groupId().equals(NodeStatus.formatGroupId(groupId));
         return new Snapshot(

@@ -9,7 +9,7 @@ import java.nio.file.Path;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The generation of a recovery from this node, in a local file until the node's cluster file names it. Not thread-safe. */
+/** The generation that this node has started or joined, in a local file until the node's cluster file names it. Not thread-safe. */
 final class RecoveredGenerationMarker {
     private final Path file;
     private @Nullable GenerationId generation;

@@ -103,6 +103,17 @@ class ServingPolicyTest {
     }
 
     @Test
+    void takesNoUnrecordedGenerationIntoAnotherGroup() {
+        groupId = 0xC1;
+        assertThat(findRefusal()).isNull();
+
+        storedNames.put(groupId, "other");
+
+        assertThat(findRefusal()).contains("holds the data of group other");
+        assertThat(identity.getSnapshot().findGeneration()).isNull();
+    }
+
+    @Test
     void refusesOnceGenerationWithSameNumberHasPrimary() {
         GenerationReport rival = createReport("n2", OTHER_ID, createId(1, OTHER_ID));
         assertThat(findRefusal(rival)).isNull();
