@@ -49,7 +49,7 @@ Seen once or read, and not fixed:
 - An import turns a column without a default into `DEFAULT NULL`, and a non-ASCII label of an `ascii` `ENUM` into `?`.
 - An admin's `mysqldump --single-transaction` fails after `SET DEFAULT` or `ADD KEY` on a table that it has not reached.
 - `ADD FOREIGN KEY` under `foreign_key_checks=0` holds no parent. The check compares no `AUTO_INCREMENT` counters.
-- A node that is erased during a repair served the rejected copy for 1 s. `node remove` of a node that the file has moved removes nothing.
+- `node remove` of a node that the file has moved removes nothing.
 - A clock conflict that is seen during an outage of the archive is lost at a failover.
 - `MODIFY ... JSON` accepts the number `0e400`, at which a replica stops. `SHOW MIGRATIONS` takes seconds with very large definitions.
 - A recording of `foreign-key-definitions.sql` on MySQL 8.4.2 gave 1452 for a statement that the file has as successful.

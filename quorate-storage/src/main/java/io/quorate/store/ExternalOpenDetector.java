@@ -2,6 +2,7 @@ package io.quorate.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.quorate.base.AtomicFiles;
 import io.quorate.platform.Directories;
 import io.quorate.store.payload.StoreException;
 import java.io.IOException;
@@ -120,6 +121,10 @@ record ExternalOpenDetector(Path directory) {
 
     boolean hasMarker() {
         return Files.exists(directory.resolve(MARKER_NAME));
+    }
+
+    void writeMarker() {
+        AtomicFiles.writePublicFile(directory.resolve(MARKER_NAME), "");
     }
 
     void deleteMarker() {

@@ -98,6 +98,11 @@ public final class Store implements AutoCloseable {
         return new ExternalOpenDetector(generation.database().getDirectory()).hasMarker();
     }
 
+    /** Sets {@link #wasOpenedExternally} for tables that are in doubt for another reason. Blocks. */
+    public void markAsOpenedExternally() {
+        new ExternalOpenDetector(generation.database().getDirectory()).writeMarker();
+    }
+
     /** Resets {@link #wasOpenedExternally}. Blocks. */
     public void clearExternalOpen() {
         new ExternalOpenDetector(generation.database().getDirectory()).deleteMarker();

@@ -29,6 +29,7 @@ public final class CheckService implements SnapshotInstaller.Guard, AutoCloseabl
 
     private final CheckContext context;
     private final DamageMonitor damageMonitor;
+    private final ComparisonRecord comparisonRecord;
     private final DigestServer digestServer;
     private final CheckRunner runner;
     private final RepairStarter repairStarter;
@@ -41,8 +42,10 @@ public final class CheckService implements SnapshotInstaller.Guard, AutoCloseabl
         this.context = context;
         SnapshotMarker snapshotMarker =
                 new SnapshotMarker(dataDirectory, context.store().getAppliedIndex());
-        damageMonitor = new DamageMonitor(context, repair, new QuarantineFiles(dataDirectory), snapshotMarker);
-        digestServer = new DigestServer(context, damageMonitor);
+        comparisonRecord = new ComparisonRecord(dataDirectory, context.store().getAppliedIndex());
+        damageMonitor = new DamageMonitor(
+                context, repair, new QuarantineFiles(dataDirectory), snapshotMarker, comparisonRecord);
+        digestServer = new DigestServer(context, damageMonitor, comparisonRecord);
         runner = new CheckRunner(
                 context, digestServer, damageMonitor.getArbiter(), damageMonitor.getExternalOpenGuard());
         repairStarter = new RepairStarter(context, runner, damageMonitor);
@@ -131,6 +134,7 @@ public final class CheckService implements SnapshotInstaller.Guard, AutoCloseabl
     @Override
     public void recordSnapshot(long appliedIndex) {
         snapshotGuard.recordSnapshot(appliedIndex);
+        comparisonRecord.recordComparison(appliedIndex);
     }
 
     /** Returns this node's damage and, on the primary, the findings that need an operator. */

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,6 +52,10 @@ final class DamageMonitor {
     private volatile QuarantineFiles.@Nullable Marker marker;
     private final PendingComparisonGuard comparisonGuard;
     private final ExternalOpenGuard externalOpenGuard;
+    private final ComparisonRecord comparisonRecord;
+
+    /** Passes the finding of {@link #markIfRepairWasMissed} from the apply thread, which must not wait for a poll. */
+    private final AtomicBoolean hasMissedRepair = new AtomicBoolean();
 
     /** Not null while a repair from a chosen node waits for a pass that covers this node. */
     private volatile CheckState.@Nullable Reference pendingReference;
@@ -64,7 +69,13 @@ final class DamageMonitor {
     private Deadline nextVerification = Deadline.after(Duration.ZERO);
 
     /** The node serves nothing before this has read its markers. */
-    DamageMonitor(CheckContext context, TableRepair repair, QuarantineFiles files, SnapshotMarker snapshotMarker) {
+    DamageMonitor(
+            CheckContext context,
+            TableRepair repair,
+            QuarantineFiles files,
+            SnapshotMarker snapshotMarker,
+            ComparisonRecord comparisonRecord) {
+        this.comparisonRecord = comparisonRecord;
         this.context = context;
         conditions = context.conditions();
         this.repair = repair;
@@ -89,7 +100,8 @@ final class DamageMonitor {
         boolean isListedAtStart = readLocalState()
                 .filter(state -> state.isUncompared(context.getNodeName()))
                 .isPresent();
-        comparisonGuard = new PendingComparisonGuard(context.store(), conditions, isListedAtStart, this::isListed);
+        comparisonGuard = new PendingComparisonGuard(
+                context.store(), conditions, isListedAtStart, state -> markIfRepairWasMissed(state) || isListed(state));
         externalOpenGuard = new ExternalOpenGuard(context, arbiter, snapshotMarker);
         conditions.setFlag(ConditionFlag.MARKERS_UNREAD, false);
     }
@@ -253,6 +265,9 @@ final class DamageMonitor {
 
     /** Suspends service while a repair from a chosen node has not covered this node. */
     private synchronized void updatePendingComparison() {
+        if (hasMissedRepair.getAndSet(false)) {
+            externalOpenGuard.activate();
+        }
         Optional<CheckState> state = readLocalState();
         pendingReference = state.filter(local -> local.isAwaited(context.getNodeName()))
                 .map(CheckState::reference)
@@ -262,6 +277,16 @@ final class DamageMonitor {
         if (wasRequired != isComparisonRequired && marker == null) {
             updateService();
         }
+    }
+
+    /** Runs on the apply thread before {@code state} is stored, so that no restart finds the state without the marker. */
+    private boolean markIfRepairWasMissed(CheckState state) {
+        if (comparisonRecord.confirmCoverage(state, context.getNodeName())) {
+            return false;
+        }
+        context.store().markAsOpenedExternally();
+        hasMissedRepair.set(true);
+        return true;
     }
 
     private boolean isListed(CheckState state) {

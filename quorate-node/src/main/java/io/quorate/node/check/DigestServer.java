@@ -57,6 +57,7 @@ final class DigestServer implements AutoCloseable {
 
     private final CheckContext context;
     private final DamageMonitor damageMonitor;
+    private final ComparisonRecord comparisonRecord;
     private final IndexAuditor auditor;
     private final ScheduledThreadPoolExecutor executor =
             new ScheduledThreadPoolExecutor(1, BackgroundScheduler::createWorker);
@@ -66,7 +67,8 @@ final class DigestServer implements AutoCloseable {
 
     private record RetainedView(long id, ReadView view, Deadline expiry) {}
 
-    DigestServer(CheckContext context, DamageMonitor damageMonitor) {
+    DigestServer(CheckContext context, DamageMonitor damageMonitor, ComparisonRecord comparisonRecord) {
+        this.comparisonRecord = comparisonRecord;
         this.context = context;
         this.damageMonitor = damageMonitor;
         auditor = new IndexAuditor(context.store().getApplier());
@@ -147,6 +149,7 @@ final class DigestServer implements AutoCloseable {
     }
 
     private Response digestRange(ReadView view, RangeQuery query, boolean isPaced) {
+        comparisonRecord.recordComparison(view.getAppliedIndex());
         try {
             DeferredMeter meter = new DeferredMeter(context.pacer());
             IndexAuditor.Scan scan = auditor.scanRange(view, query);

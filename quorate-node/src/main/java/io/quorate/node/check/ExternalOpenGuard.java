@@ -5,6 +5,7 @@ import io.quorate.node.eligibility.ConditionFlag;
 import io.quorate.node.eligibility.NodeEligibility;
 import io.quorate.replication.Member;
 import io.quorate.replication.NodeId;
+import io.quorate.store.Store;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -15,7 +16,7 @@ import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Is active from a start with tables that another program has opened, until a pass has compared them. Thread-safe. */
+/** Is active while the tables, which another program has opened or which have missed a group repair, await a pass. Thread-safe. */
 final class ExternalOpenGuard {
     private static final Logger LOG = LoggerFactory.getLogger(ExternalOpenGuard.class);
     private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(2);
@@ -66,6 +67,18 @@ final class ExternalOpenGuard {
 
     boolean isActive() {
         return context.conditions().getCondition().hasFlag(ConditionFlag.OPENED_EXTERNALLY);
+    }
+
+    /** Call it after {@link Store#markAsOpenedExternally}. Blocks. */
+    synchronized void activate() {
+        if (!isUncompared) {
+            LOG.warn("this node does not serve until a pass has compared it: its tables have missed a group repair");
+            isUncompared = true;
+            isEveryVoterUncompared = false;
+            startIndex = NO_INDEX;
+            initialLogIndex = NO_INDEX;
+            publishFlag();
+        }
     }
 
     private void publishFlag() {

@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 public record NodeEligibility(
         @Nullable String readRefusal, @Nullable String distrustReason, Promotion promotion, Copying copying) {
     public static final String EXTERNAL_OPEN_REASON =
-            "another program has opened its tables, and they have not been compared since";
+            "another program has opened its tables, or they have missed a group repair, and they have not been compared since";
 
     private static final String MARKERS_REASON = "it has not read its quarantine marker yet";
     private static final String COMPARISON_REASON = "it has not been compared with the copy that a group repair chose";

@@ -165,7 +165,7 @@ class NodeEligibilityTest {
             DISK_EXHAUSTED      | COMPARISON_REQUIRED | serves no reads: its disk is full, so it receives no writes; use another node
             COMPARISON_REQUIRED | OPENED_EXTERNALLY   | serves no reads: it has not been compared with the copy that a group repair chose
             COMPARISON_UNPOLLED | OPENED_EXTERNALLY   | serves no reads: it has not been compared with the copy that a group repair chose
-            OPENED_EXTERNALLY   | SNAPSHOT_UNCOMPARED | serves no reads: another program has opened its tables, and they have not been compared since
+            OPENED_EXTERNALLY   | SNAPSHOT_UNCOMPARED | serves no reads: another program has opened its tables, or they have missed a group repair, and they have not been compared since
             SNAPSHOT_UNCOMPARED | NOT_CAUGHT_UP       | serves no reads: it is comparing the snapshot that it has installed with other nodes
             NOT_CAUGHT_UP       | WARMING_UP          | serves no reads until it has caught up with a primary after its start, an absence or 30 s of lag; use another node
             """)

@@ -1,0 +1,72 @@
+package io.quorate.node.check;
+
+import io.quorate.base.AtomicFiles;
+import io.quorate.base.OperationException;
+import io.quorate.platform.Directories;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Records that this node's present tables took part in a group repair. {@link PassProgress} has only the node's name, which
+ * also fits an older disk, or tables that the log has rebuilt. Thread-safe.
+ */
+final class ComparisonRecord {
+    private static final Logger LOG = LoggerFactory.getLogger(ComparisonRecord.class);
+    private static final long NO_INDEX = -1;
+
+    private final Path file;
+    private final AtomicLong comparedIndex;
+
+    /** Confined to the apply thread. */
+    private long savedIndex;
+
+    /** {@code appliedIndex} is that of the tables at the start, which is 0 if they were lost. */
+    ComparisonRecord(Path dataDirectory, long appliedIndex) {
+        file = dataDirectory.resolve("compared-index");
+        if (appliedIndex == 0) {
+            Directories.deleteRecursively(file);
+        }
+        savedIndex = readIndex(file);
+        comparedIndex = new AtomicLong(savedIndex);
+    }
+
+    private static long readIndex(Path file) {
+        try {
+            return Files.exists(file) ? Long.parseLong(Files.readString(file)) : NO_INDEX;
+        } catch (IOException | NumberFormatException e) {
+            LOG.warn("cannot read {}: {}", file, e.getMessage());
+            return NO_INDEX;
+        }
+    }
+
+    /** Records a digest or a snapshot of the tables at {@code logIndex}. */
+    void recordComparison(long logIndex) {
+        comparedIndex.accumulateAndGet(logIndex, Math::max);
+    }
+
+    /** Returns false if {@code state} counts {@code node} as compared by a repair that these tables have missed. Blocks. */
+    boolean confirmCoverage(CheckState state, String node) {
+        CheckState.Reference reference = state.reference();
+        if (reference == null
+                || savedIndex >= reference.logIndex()
+                || !state.progress().hasCovered(node, reference.logIndex())) {
+            return true;
+        }
+        long index = comparedIndex.get();
+        if (index < reference.logIndex()) {
+            return false;
+        }
+        savedIndex = index;
+        try {
+            AtomicFiles.writePublicFile(file, Long.toString(index));
+        } catch (OperationException e) {
+            // This costs at most one more pass, after a restart that applies the entry again.
+            LOG.warn("cannot record the comparison: {}", e.getMessage());
+        }
+        return true;
+    }
+}
