@@ -1,5 +1,6 @@
 package io.quorate.coordinator.rollout;
 
+import io.quorate.cluster.admin.NodeStatus;
 import io.quorate.cluster.admin.migration.GroupMigration;
 import java.time.Instant;
 import java.util.Comparator;
@@ -26,14 +27,19 @@ record AdmissionPolicy(Rollout rollout, RolloutObservations observations, GroupG
                     || task.controls().paused()) {
                 continue;
             }
-            if (!queuedGroups.contains(task.group())) {
-                gateway.findPrimaryStatus(task.group())
-                        // A later round handles a restore that this one has missed.
-                        .filter(primary -> Objects.equals(task.restoreId(), primary.getRestoreId()))
-                        .filter(_ -> reserveHosts(task, budget))
-                        .filter(primary -> !order.mayLackEarlierRollout(task.group(), primary))
-                        .ifPresent(primary -> admitted.put(task.group(), task.admit(primary)));
-            } else if (needsCanary && gateway.hasPrimary(task.group())) {
+            NodeStatus primary = gateway.findPrimaryStatus(task.group()).orElse(null);
+            if (primary == null) {
+                continue;
+            }
+            boolean isQueued = queuedGroups.contains(task.group());
+            // A later round handles a restore that this one has missed.
+            if (!isQueued && Objects.equals(task.restoreId(), primary.getRestoreId()) && reserveHosts(task, budget)) {
+                isQueued = order.mayLackEarlierRollout(task.group(), primary);
+                if (!isQueued) {
+                    admitted.put(task.group(), task.admit(primary));
+                }
+            }
+            if (isQueued && needsCanary) {
                 // No other group replaces a canary that only waits for its turn.
                 freeSlotCount--;
             }

@@ -794,6 +794,22 @@ class RolloutServiceTest {
         assertThat(service.showRollout("m2").state()).isEqualTo(submittedAfterRestore ? State.COMPLETED : State.PAUSED);
     }
 
+    @Test
+    void keepsCanaryUntilEarlierRolloutIsComparedWithItsRestoredGroup() {
+        startRollout(0, 5, false);
+        finishAllRollouts();
+        groups.restoreGroup("g1", RESTORE_TIME, false);
+
+        service.startRollout(new RolloutApi.StartRequest(createRequest("m2", "t"), GROUPS, 1, 5, false));
+
+        assertThat(groups.listGroups(State.RUNNING)).isEmpty();
+        applyControl(Action.RETRY);
+        groups.finishBackfills("g1");
+        service.advanceRollouts();
+        assertRunningGroups("g1");
+        assertThat(groups.listAttempts("g1")).containsExactly("m1#1", "m2#1");
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void pausesPendingTaskOfRestoredGroup(boolean hasOutdatedObservation) {
