@@ -29,6 +29,8 @@ import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 class RestoredRolloutIT {
+    private static final List<String> GROUPS = List.of("g2", "g3");
+
     @RegisterExtension
     static final ClusterFixture CLUSTER =
             new ClusterFixture(3).withNodesPerGroup(1).withCoordinators(1);
@@ -61,27 +63,41 @@ class RestoredRolloutIT {
 
     @Test
     void pausesRolloutThatWasCancelledAfterBackupOfCoordinatorGroup() throws SQLException {
-        startRollout(
+        submitRollout(
                 "drop",
                 "ALTER TABLE items DROP COLUMN quantity, ALGORITHM=COPY",
                 "--max-concurrent-groups=1",
                 "--max-rows-per-second=1");
-        CLUSTER.runJsonCommand("migration", "throttle", "drop", "--groups=g3", "--max-rows-per-second=0");
+        // g3 takes the only slot if g2 cannot start at once, as just after a restore.
+        int startedIndex = Polling.waitForValue(
+                        "one group runs and the other is queued",
+                        () -> listStates("drop"),
+                        states -> states.containsAll(List.of("running", "queued")))
+                .indexOf("running");
+        int queuedIndex = 1 - startedIndex;
+        String startedGroup = GROUPS.get(startedIndex);
+        String queuedGroup = GROUPS.get(queuedIndex);
+        waitUntilStarted("drop", startedGroup);
+        CLUSTER.runJsonCommand("migration", "throttle", "drop", "--groups=" + queuedGroup, "--max-rows-per-second=0");
         CLUSTER.runJsonCommand("backup", "create", "g1", backup.toString());
-        CLUSTER.runJsonCommand("migration", "cancel", "drop", "--groups=g3");
+        CLUSTER.runJsonCommand("migration", "cancel", "drop", "--groups=" + queuedGroup);
         CLUSTER.runJsonCommand(
-                "migration", "throttle", "drop", "--groups=g2", "--max-rows-per-second=0", "--wait", "--timeout=2m");
+                "migration",
+                "throttle",
+                "drop",
+                "--groups=" + startedGroup,
+                "--max-rows-per-second=0",
+                "--wait",
+                "--timeout=2m");
 
         restoreGroup("g1");
-        Polling.waitUntil(
-                "the coordinator has seen that g2 is done",
-                () -> readGroup("drop", 0).get("state").asString().equals("completed"));
+        waitForState("drop", startedIndex, "completed");
 
-        assertThat(readGroup("drop", 1).get("state").asString()).isEqualTo("paused");
+        assertThat(readGroup("drop", queuedIndex).get("state").asString()).isEqualTo("paused");
         assertThat(readProblems()).contains("rollout drop: paused after a restore");
-        assertThat(SampleTable.readQuantityType(CLUSTER, "g3")).isEqualTo("INT");
+        assertThat(SampleTable.readQuantityType(CLUSTER, queuedGroup)).isEqualTo("INT");
         CLUSTER.runJsonCommand("migration", "resume", "drop", "--wait", "--timeout=2m");
-        assertThat(readGroup("drop", 1).get("layout").asString()).isEqualTo("new");
+        assertThat(readGroup("drop", queuedIndex).get("layout").asString()).isEqualTo("new");
     }
 
     @Test
@@ -102,6 +118,7 @@ class RestoredRolloutIT {
     @Test
     void keepsMigrationOfRestoredGroupPaused() {
         startRollout("narrow", SampleTable.NARROW_QUANTITY, "--max-rows-per-second=1", "--max-concurrent-groups=2");
+        waitUntilStarted("narrow", "g3");
         CLUSTER.runJsonCommand("backup", "create", "g2", backup.toString());
 
         restoreGroup("g2");
@@ -178,9 +195,7 @@ class RestoredRolloutIT {
         startRollout("unknown", "ALTER TABLE items DROP COLUMN quantity");
         restoreGroup("g3");
 
-        Polling.waitUntil(
-                "g3 is paused",
-                () -> readGroup("unknown", 1).get("state").asString().equals("paused"));
+        waitForState("unknown", 1, "paused");
         CLUSTER.runJsonCommand("migration", "cancel", "unknown");
         CLUSTER.runJsonCommand("migration", "dismiss", "unknown");
         CLUSTER.runJsonCommand("migration", "dismiss", "known");
@@ -200,6 +215,12 @@ class RestoredRolloutIT {
     }
 
     private static void startRollout(String id, String statement, String... options) {
+        submitRollout(id, statement, options);
+        waitForState(id, 0, "running", "completed");
+        waitUntilStarted(id, "g2");
+    }
+
+    private static void submitRollout(String id, String statement, String... options) {
         CLUSTER.runJsonCommand(Stream.concat(
                         Stream.of(
                                 "migration",
@@ -207,14 +228,41 @@ class RestoredRolloutIT {
                                 statement,
                                 "--id=" + id,
                                 "--database=shop",
-                                "--groups=g2,g3",
+                                "--groups=" + String.join(",", GROUPS),
                                 "--timeout=2m"),
                         Arrays.stream(options))
                 .toArray(String[]::new));
-        Polling.waitUntil(
-                "g2 has started",
-                () -> List.of("running", "completed")
-                        .contains(readGroup(id, 0).get("state").asString()));
+    }
+
+    /** A rollout reports a group as running from its admission, which precedes the request that starts the migration. */
+    private static void waitUntilStarted(String id, String group) {
+        Polling.waitForValue(
+                group + " has started " + id,
+                () -> CLUSTER
+                        .getCluster()
+                        .getClient()
+                        .callPrimary(
+                                CLUSTER.getConfig().getGroup(group), MigrationApi.LIST, Empty.INSTANCE, Polling.TIMEOUT)
+                        .migrations()
+                        .stream()
+                        .map(GroupMigration::id)
+                        .toList(),
+                ids -> ids.contains(id));
+    }
+
+    private static void waitForState(String id, int index, String... expectedStates) {
+        Polling.waitForValue(
+                "%s is %s in %s".formatted(id, String.join(" or ", expectedStates), GROUPS.get(index)),
+                () -> listStates(id),
+                states -> List.of(expectedStates).contains(states.get(index)));
+    }
+
+    private static List<String> listStates(String id) {
+        return CLUSTER.runJsonCommand("migration", "show", id)
+                .get("groups")
+                .valueStream()
+                .map(group -> group.get("state").asString())
+                .toList();
     }
 
     private static JsonNode readGroup(String id, int index) {

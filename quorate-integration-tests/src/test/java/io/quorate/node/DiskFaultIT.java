@@ -144,6 +144,12 @@ class DiskFaultIT {
     @ParameterizedTest(name = "on the primary: {0}")
     @ValueSource(booleans = {false, true})
     void damageFoundByReadIsRepairedFromPeersWithoutRestart(boolean onPrimary) throws Exception {
+        // RocksDB may rewrite a file at any time unless an older one has the same keys. This flush creates the older
+        // one.
+        waitUntil(faultyNode + " has the first rows", () -> countRows(faultyNode) == acknowledgedRowCount);
+        CLUSTER.getProcess(faultyNode).stop();
+        CLUSTER.startProcess(faultyNode);
+        CLUSTER.waitUntilHealthy(GROUP);
         byte[] content = new byte[LARGE_ROW_BYTES];
         new Random(1).nextBytes(content);
         CLUSTER.executeSql(
@@ -345,17 +351,17 @@ class DiskFaultIT {
         CLUSTER.executeSql(GROUP, "UPDATE shop.items SET content = '" + content + "' WHERE id = 1");
         insertRows(1);
         waitUntil(faultyNode + " has every row", () -> countRows(faultyNode) == acknowledgedRowCount);
-        // A stop flushes the tables.
         LocalProcess process = CLUSTER.getProcess(faultyNode);
-        process.stop();
-        CLUSTER.startProcess(faultyNode);
         int logOffset = readNodeLog().length();
-        // The middle of a file this small holds its properties, which a start reads.
-        Files.createSymbolicLink(
-                temporaryDirectory.resolve("UNREADABLE_FILE"),
-                DiskFaultInjector.findTableFile(getDataDirectory(), content).orElseThrow());
 
-        DiskFaultInjector injector = new DiskFaultInjector(process, getDataDirectory(), temporaryDirectory);
+        DiskFaultInjector injector = new DiskFaultInjector(process, getDataDirectory(), temporaryDirectory, () -> {
+            // A stop flushes the tables, and no compaction can replace the file before the next start.
+            process.stop();
+            // The middle of a file this small holds its properties, which a start reads.
+            DiskFaultInjector.addUnreadableSector(
+                    temporaryDirectory,
+                    DiskFaultInjector.findTableFile(getDataDirectory(), content).orElseThrow());
+        });
 
         waitUntil(
                 faultyNode + " rebuilds its tables",

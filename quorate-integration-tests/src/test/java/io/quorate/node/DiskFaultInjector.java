@@ -28,9 +28,18 @@ public final class DiskFaultInjector {
         FULL_DISK
     }
 
+    interface Shutdown {
+        void endProcess() throws IOException;
+    }
+
     private final Path directory;
 
     public DiskFaultInjector(LocalProcess process, Path dataDirectory, Path directory) throws Exception {
+        this(process, dataDirectory, directory, process::kill);
+    }
+
+    /** {@code shutdown} must end the process, and can then prepare faults for its files. */
+    DiskFaultInjector(LocalProcess process, Path dataDirectory, Path directory, Shutdown shutdown) throws Exception {
         this.directory = directory;
         long pid = process.findHandle().orElseThrow().pid();
         ProcessBuilder builder = new ProcessBuilder(
@@ -39,7 +48,7 @@ public final class DiskFaultInjector {
                 .redirectOutput(
                         ProcessBuilder.Redirect.appendTo(process.getLogFile().toFile()));
         preloadLibrary(builder, dataDirectory, directory);
-        process.kill();
+        shutdown.endProcess();
         Files.writeString(
                 process.getLogFile().resolveSibling("pid"),
                 Long.toString(builder.start().pid()));
@@ -91,6 +100,11 @@ public final class DiskFaultInjector {
 
     /** Makes reads of the middle of {@code file} fail with EIO. */
     void addUnreadableSector(Path file) throws IOException {
+        addUnreadableSector(directory, file);
+    }
+
+    /** Also takes effect for a node whose injector in {@code directory} has yet to start it. */
+    static void addUnreadableSector(Path directory, Path file) throws IOException {
         Files.createSymbolicLink(directory.resolve("UNREADABLE_FILE"), file.toAbsolutePath());
     }
 

@@ -316,8 +316,18 @@ public final class ClusterFixture
 
     private void printLogsAfterFailure(ExtensionContext context) {
         if (cluster != null && context.getExecutionException().isPresent()) {
-            cluster.listProcesses()
-                    .forEach(process -> System.err.printf("--- %s%n%s%n", process.getLogFile(), process.readLogTail()));
+            for (LocalProcess process : cluster.listProcesses()) {
+                String logTail = process.readLogTail();
+                System.err.printf("--- %s%n%s%n", process.getLogFile(), logTail);
+                // The summary of bin/test repeats these lines.
+                logTail.lines()
+                        .filter(line -> line.contains(" ERROR ") || !process.isRunning())
+                        .filter(line -> !line.startsWith("\t"))
+                        .reduce((_, last) -> last)
+                        .ifPresent(line -> System.err.printf(
+                                "Process %s, running=%b: %s%n",
+                                process.getConfig().id(), process.isRunning(), line));
+            }
         }
     }
 
