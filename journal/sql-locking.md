@@ -84,3 +84,4 @@ The seed matters too, because it sets the hottest row's position in each transac
 | All four (`cbed4980`) | | 7,048 [31] |
 
 The last two changes were not kept, because they also affect other load. The peak load is still not held. Next, repeat these runs with one seed on a quiet host, and trace the steps of one hold.
+That trace, and the early answer that was then built, are in [hot-row-transactions.md](hot-row-transactions.md).

@@ -34,6 +34,8 @@ the two together: each lost a row or overwrote a committed value, without any fa
 7. `seesWriteThatFollowsCachedSubqueryWithoutLockWait`. MySQL can run `NOT IN` again for each locked row. Quorate watches the subquery's tables, and after a write there restarts unless the rows were
    locked before the attempt. The last attempt [rechecks its rows](bugs/bug-last-restart-skips-matching-rows.md) instead. The first version lacked this, and the comparison below missed it: a wait in the same statement restarts it anyway.
 
+An `UPDATE` whose reply skips the wait for the previous holder passes that wait to the later reads; see [hot-row-transactions.md](hot-row-transactions.md).
+
 `NOW()` was read at its first use, and so was late by any wait. The statement now reads the clock before it moves to a worker: `keepsTimeOfItsStart`.
 
 The waits for memory and for a slot have no test of their own.

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
@@ -42,6 +43,20 @@ final class KeyLock {
     /** {@code startNanos} is when the request began to wait, before any earlier signals. */
     private record Waiter(Transaction transaction, long startNanos, CompletableFuture<Boolean> signal) {}
 
+    /** The value of the key before {@code commit} wrote it, as a node of a queue in log order. */
+    private static final class ReplacedValue {
+        final PendingCommit commit;
+        final byte[] value;
+
+        @Nullable
+        ReplacedValue next;
+
+        ReplacedValue(PendingCommit commit, byte[] value) {
+            this.commit = commit;
+            this.value = value;
+        }
+    }
+
     enum Acquisition {
         ACQUIRED,
         ALREADY_HELD,
@@ -62,6 +77,8 @@ final class KeyLock {
     UncommittedRows.@Nullable Version uncommittedVersion;
 
     private volatile @Nullable PendingCommit pendingCommit;
+    private @Nullable ReplacedValue oldestReplacedValue;
+    private @Nullable ReplacedValue newestReplacedValue;
     private List<Transaction> holders = List.of();
     private boolean exclusive;
     private boolean retired;
@@ -186,6 +203,7 @@ final class KeyLock {
         if (commit != null) {
             pendingCommit = commit;
             if (uncommittedValue != null) {
+                addReplacedValue(new ReplacedValue(commit, requireNonNull(submittedValue)));
                 submittedValue = uncommittedValue;
             }
         }
@@ -194,6 +212,42 @@ final class KeyLock {
         holders = holders.size() == 1 ? List.of() : listOtherHolders(transaction);
         signalWaiters();
         return retireIfUnused();
+    }
+
+    private void addReplacedValue(ReplacedValue replaced) {
+        if (newestReplacedValue == null) {
+            oldestReplacedValue = replaced;
+        } else {
+            newestReplacedValue.next = replaced;
+        }
+        newestReplacedValue = replaced;
+    }
+
+    /** Removes the oldest values whose replacement is acknowledged, or is the applied commit {@code applied}. */
+    private void removeReplacedValues(@Nullable PendingCommit applied) {
+        while (oldestReplacedValue != null
+                && (oldestReplacedValue.commit == applied || oldestReplacedValue.commit.isAcknowledged())) {
+            oldestReplacedValue = oldestReplacedValue.next;
+        }
+        if (oldestReplacedValue == null) {
+            newestReplacedValue = null;
+        }
+    }
+
+    /**
+     * Returns every value other than {@link #submittedValue} that the key can have after a failover, or null if there are more
+     * than {@code maxCount}.
+     */
+    synchronized @Nullable List<byte[]> listReplacedValues(int maxCount) {
+        removeReplacedValues(null);
+        List<byte[]> values = new ArrayList<>();
+        for (ReplacedValue replaced = oldestReplacedValue; replaced != null; replaced = replaced.next) {
+            if (values.size() == maxCount) {
+                return null;
+            }
+            values.add(replaced.value);
+        }
+        return values;
     }
 
     @Nullable
@@ -206,6 +260,7 @@ final class KeyLock {
         if (commit == pendingCommit) {
             pendingCommit = null;
         }
+        removeReplacedValues(commit);
         return retireIfUnused();
     }
 

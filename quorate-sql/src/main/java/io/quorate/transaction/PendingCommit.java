@@ -1,5 +1,6 @@
 package io.quorate.transaction;
 
+import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -13,4 +14,13 @@ final class PendingCommit {
 
     /** False once the entry is appended to the log, or a flush of its batch has been requested. */
     volatile boolean awaitsBatch = true;
+
+    static CompletableFuture<@Nullable Void> combineAcknowledgements(Collection<PendingCommit> commits) {
+        return CompletableFuture.allOf(
+                commits.stream().map(commit -> commit.acknowledged).toArray(CompletableFuture<?>[]::new));
+    }
+
+    boolean isAcknowledged() {
+        return acknowledged.isDone() && !acknowledged.isCompletedExceptionally();
+    }
 }

@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -201,8 +202,21 @@ public final class Transaction {
         }
     }
 
+    /** A failed dependency counts too, because its images stay in the lock table until the epoch ends. */
     public boolean hasLostEpoch() {
-        return epoch != CommitService.NO_EPOCH && epoch != manager.commitService.getWritableEpoch();
+        return (epoch != CommitService.NO_EPOCH && epoch != manager.commitService.getWritableEpoch())
+                || locks.hasFailedDependency();
+    }
+
+    /**
+     * Follows a statement that has acquired one lock and changed only that row. Its reply then does not wait for the row's
+     * pending commits if {@code hasSameReply} holds for every image that the row can have after a failover.
+     */
+    public void deferDependency(Predicate<byte[]> hasSameReply) {
+        PendingCommit commit = locks.deferDependency(hasSameReply);
+        if (commit != null) {
+            manager.extendReadBarrier(commit);
+        }
     }
 
     private void checkNotRolledBack() {

@@ -6,6 +6,7 @@ import io.quorate.base.Futures;
 import io.quorate.commit.CommitService;
 import io.quorate.language.runtime.MemoryAccount;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -19,10 +20,14 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A commit releases its locks as soon as its entry is submitted to the log, and leaves its values as pending images.
  * A transaction that then acquires one of those locks depends on that commit. Its own entry follows in the log and
- * cannot commit first, but any other reply must wait for {@link #drainDependencies}.
+ * cannot commit first, but any other reply must wait for {@link #drainDependencies}, unless it is the same
+ * without that commit: see {@link #deferDependency}.
  */
 public final class TransactionLocks {
     private static final int LOCK_BYTES = 160;
+
+    /** A writer waits if more commits than this have changed its row and are unacknowledged. */
+    private static final int MAX_REPLACED_VALUE_COUNT = 32;
 
     private final Transaction transaction;
     private final CommitService commitService;
@@ -36,6 +41,7 @@ public final class TransactionLocks {
 
     private @Nullable LockTable lockTable;
     private @Nullable Set<PendingCommit> dependencies;
+    private @Nullable DeferredDependencies deferredDependencies;
 
     /** Created before the first range is published. */
     private @Nullable CompletableFuture<Boolean> rangeRelease;
@@ -171,9 +177,7 @@ public final class TransactionLocks {
         if (dependencies == null) {
             return Futures.COMPLETED;
         }
-        CompletableFuture<?>[] commits =
-                dependencies.stream().map(commit -> commit.acknowledged).toArray(CompletableFuture<?>[]::new);
-        return CompletableFuture.allOf(commits).exceptionally(_ -> {
+        return PendingCommit.combineAcknowledgements(dependencies).exceptionally(_ -> {
             // The outcome of the other commit may be unknown, but this transaction has submitted nothing.
             throw commitService.createWriteRefusal();
         });
@@ -181,11 +185,54 @@ public final class TransactionLocks {
 
     /** Sends the batch of a dependency at once. Call it before {@link #drainDependencies} if the locks outlast the reply. */
     public void flushDependencies() {
-        if (dependencies == null) {
-            return;
+        if (dependencies != null) {
+            flushCommits(dependencies);
         }
+    }
+
+    /**
+     * Exempts the running statement's reply from the wait for the pending commit of the last acquired lock, if {@code
+     * hasSameReply} holds for every value that the key can have after a failover. Returns that commit if so, and otherwise null.
+     */
+    @Nullable
+    PendingCommit deferDependency(Predicate<byte[]> hasSameReply) {
+        KeyLock lock = locks.getLast();
+        PendingCommit commit = lock.getPendingCommit();
+        if (dependencies == null || commit == null || commit.acknowledged.isDone()) {
+            return null;
+        }
+        for (PendingCommit dependency : dependencies) {
+            if (dependency != commit && !dependency.isAcknowledged()) {
+                return null;
+            }
+        }
+        List<byte[]> replacedValues = lock.listReplacedValues(MAX_REPLACED_VALUE_COUNT);
+        if (replacedValues == null || !replacedValues.stream().allMatch(hasSameReply)) {
+            return null;
+        }
+        dependencies = null;
+        deferredDependencies = deferredDependencies != null ? deferredDependencies : new DeferredDependencies();
+        deferredDependencies.addCommit(commit);
+        return commit;
+    }
+
+    /** Sends the batches of the deferred dependencies, and returns a future that succeeds once each has its outcome. */
+    public CompletableFuture<?> flushDeferredDependencies() {
+        if (deferredDependencies == null) {
+            return Futures.COMPLETED;
+        }
+        flushCommits(deferredDependencies.listCommits());
+        return deferredDependencies.combineOutcomes();
+    }
+
+    /** Returns whether the transaction has changed a row whose previous commit has failed. */
+    boolean hasFailedDependency() {
+        return deferredDependencies != null && deferredDependencies.hasFailedCommit();
+    }
+
+    private void flushCommits(Collection<PendingCommit> commits) {
         boolean needsFlush = false;
-        for (PendingCommit commit : dependencies) {
+        for (PendingCommit commit : commits) {
             needsFlush |= commit.awaitsBatch;
             commit.awaitsBatch = false;
         }
@@ -239,6 +286,11 @@ public final class TransactionLocks {
 
     void addRange(RangeLock range) {
         acquisitionCount++;
+        if (deferredDependencies != null) {
+            // A scan finds the transaction's own rows by their new values, and also depends on those that it does not
+            // find.
+            deferredDependencies.listCommits().forEach(this::addDependency);
+        }
         if (rangeRelease == null) {
             rangeRelease = new CompletableFuture<>();
         }

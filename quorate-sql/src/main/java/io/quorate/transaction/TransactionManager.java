@@ -25,6 +25,7 @@ public final class TransactionManager {
     private final Set<CompletableFuture<Boolean>> replyTimers = ConcurrentHashMap.newKeySet();
     private volatile EpochState state;
     private volatile CompletableFuture<@Nullable Void> unlockBarrier = Futures.COMPLETED;
+    private volatile CompletableFuture<?> readBarrier = Futures.COMPLETED;
 
     public TransactionManager(Store store, CommitService commitService, Semaphore memoryPool) {
         this(store, commitService, memoryPool, _ -> true);
@@ -62,6 +63,20 @@ public final class TransactionManager {
 
     private synchronized void renewUnlockBarrier() {
         unlockBarrier = getVisibilityBarrier();
+    }
+
+    /**
+     * Returns what must be done, in any way, before a read on the primary is confirmed. A client that has been granted a row lock
+     * can rely on the writes of the previous holder on its other connections too.
+     */
+    public CompletableFuture<?> getReadBarrier() {
+        return readBarrier;
+    }
+
+    /** Precedes a reply that does not wait for {@code commit}, although it follows the grant of one of its locks. */
+    synchronized void extendReadBarrier(PendingCommit commit) {
+        readBarrier =
+                readBarrier.isDone() ? commit.acknowledged : CompletableFuture.allOf(readBarrier, commit.acknowledged);
     }
 
     public WriteGate getGate() {

@@ -82,7 +82,7 @@ class PendingImageTest extends EngineTestBase {
         second.executeAll("BEGIN");
         log.pauseCommits();
         var write = first.startStatement("UPDATE t SET n = 5 WHERE id = 1");
-        var dependent = second.startStatement("UPDATE t SET n = 6 WHERE id = 1");
+        var dependent = second.startStatement("UPDATE t SET n = 6 WHERE id = 1 AND n = 5");
         assertNoReply(write, dependent);
 
         first.updateSession(_ -> {

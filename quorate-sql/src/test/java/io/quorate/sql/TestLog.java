@@ -87,6 +87,16 @@ public final class TestLog implements CommitService {
         writableEpoch = NO_EPOCH;
     }
 
+    /** Commits and applies only the oldest pending entry. */
+    synchronized void commitFirstEntry() {
+        Entry first = pendingEntries.removeFirst();
+        List<Entry> laterEntries = List.copyOf(pendingEntries);
+        pendingEntries.clear();
+        pendingEntries.add(first);
+        commitPendingEntries();
+        pendingEntries.addAll(laterEntries);
+    }
+
     synchronized void commitPendingEntries() {
         List<Runnable> callbacks = new ArrayList<>();
         long index = store.getAppliedIndex();

@@ -40,7 +40,7 @@ class TransactionTest extends EngineTestBase {
         if (isAppended) {
             log.appendLastEntry();
         }
-        var dependent = second.startStatement("UPDATE t SET n = 2 WHERE id = 1");
+        var dependent = second.startStatement("UPDATE t SET n = 2 WHERE id = 1 AND n = 1");
 
         assertThat(log.getFlushCount()).isEqualTo(expectedCount);
         assertNoReply(write, dependent);

@@ -11,6 +11,7 @@ import io.quorate.transaction.TableLayout;
 import io.quorate.transaction.TableWrites;
 import io.quorate.transaction.Transaction;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -76,6 +77,9 @@ public interface ExecutionContext extends EvaluationContext {
     void addNote(SqlException condition);
 
     int getWarningCount();
+
+    /** Returns the result of {@code test}, or false at its first error, warning or note, which the statement does not get. */
+    boolean testWithoutDiagnostics(BooleanSupplier test);
 
     /** Returns the argument of this statement's last call of LAST_INSERT_ID, or 0. */
     long getAssignedInsertId();

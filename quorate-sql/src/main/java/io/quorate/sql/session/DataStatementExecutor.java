@@ -10,6 +10,7 @@ import io.quorate.sql.api.UpdateResult;
 import io.quorate.sql.plan.QueryPlan;
 import io.quorate.sql.plan.RowSource;
 import io.quorate.sql.plan.StatementPlan;
+import io.quorate.sql.write.UpdatePlan;
 import io.quorate.sql.write.WritePlan;
 import io.quorate.transaction.Transaction;
 import java.time.Duration;
@@ -100,6 +101,12 @@ record DataStatementExecutor(StatementRunner runner, Execution execution) {
             if (plan.root() instanceof WritePlan) {
                 execution.control.getTrace().markAsWrite();
             }
+            // A write that uses only its target reads every row under a lock, which names the commit that it depends
+            // on.
+            if (transactions.isMultiStatement() && plan.tables().size() != 1) {
+                transactions.awaitDeferredDependencies(execution.control);
+                transaction.checkEpoch();
+            }
             execution.admission.admitTables(plan.tables());
             if (plan.root() instanceof WritePlan write) {
                 if (!hasIgnore(statement)) {
@@ -109,8 +116,15 @@ record DataStatementExecutor(StatementRunner runner, Execution execution) {
                     execution.effects.refuseStateChanges();
                 }
 
+                int acquisitionCount = transaction.getLocks().getAcquisitionCount();
                 result = executeWrite(write, statement);
                 checkLayouts();
+                if (transactions.isMultiStatement()
+                        && write instanceof UpdatePlan update
+                        && transaction.getLocks().getAcquisitionCount() == acquisitionCount + 1
+                        && transaction.getUndoPosition() == undoPosition + 1) {
+                    update.deferDependency(execution);
+                }
                 if (transaction.isLarge() && !transactions.isMultiStatement()) {
                     execution.control.requireWorker();
                 }

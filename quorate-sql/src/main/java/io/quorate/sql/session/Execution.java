@@ -58,6 +58,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -83,6 +84,7 @@ final class Execution implements ExecutionContext, StatementContext {
     private @Nullable SessionSchemaLock schemaLock;
     private boolean strict;
     private boolean throwsWarnings;
+    private boolean throwsDiagnostics;
     private int evaluationCount;
 
     /** The state that point reads and writes never need. */
@@ -257,8 +259,20 @@ final class Execution implements ExecutionContext, StatementContext {
     }
 
     @Override
+    public boolean testWithoutDiagnostics(BooleanSupplier test) {
+        throwsDiagnostics = true;
+        try {
+            return test.getAsBoolean();
+        } catch (SqlException _) {
+            return false;
+        } finally {
+            throwsDiagnostics = false;
+        }
+    }
+
+    @Override
     public void addWarning(SqlException condition) {
-        if (throwsWarnings) {
+        if (throwsWarnings || throwsDiagnostics) {
             throw condition;
         }
         diagnostics.addCondition(Diagnostics.Level.WARNING, condition);
@@ -266,6 +280,9 @@ final class Execution implements ExecutionContext, StatementContext {
 
     @Override
     public void addNote(SqlException condition) {
+        if (throwsDiagnostics) {
+            throw condition;
+        }
         if (session.state.getSettings().isEnabled("sql_notes")) {
             diagnostics.addCondition(Diagnostics.Level.NOTE, condition);
         }

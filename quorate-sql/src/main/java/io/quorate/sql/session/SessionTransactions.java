@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.quorate.base.ErrorCode;
 import io.quorate.base.Futures;
 import io.quorate.base.SqlException;
+import io.quorate.language.runtime.ExecutionControl;
 import io.quorate.language.runtime.MemoryAccount;
 import io.quorate.language.runtime.SessionOptions;
 import io.quorate.language.runtime.SqlLimits;
@@ -265,6 +266,13 @@ final class SessionTransactions {
     void checkEpoch() {
         if (transaction != null) {
             transaction.checkEpoch();
+        }
+    }
+
+    /** Returns once the commits that earlier replies have not awaited have their outcomes. {@link #checkEpoch} reports a failure. */
+    void awaitDeferredDependencies(ExecutionControl control) {
+        if (transaction != null) {
+            control.awaitOrSuspend(transaction.getLocks().flushDeferredDependencies());
         }
     }
 

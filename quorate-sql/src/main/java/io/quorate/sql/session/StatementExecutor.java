@@ -51,6 +51,9 @@ final class StatementExecutor {
                     "The statement was not executed, because SET autocommit = 1 failed on this connection; reconnect");
         }
         checkConvertible();
+        if (!mayPrecedeDependencies(execution.getStatement())) {
+            transactions.awaitDeferredDependencies(execution.control);
+        }
         return switch (execution.getStatement()) {
             case Statement.DataStatement statement ->
                 new DataStatementExecutor(runner, execution).executeStatement(statement);
@@ -80,6 +83,13 @@ final class StatementExecutor {
                         Explanation.explainPlan(explain, execution.getPlan(explain.statement())));
             }
         };
+    }
+
+    /** The entry of a COMMIT follows its dependencies in the log, and {@link DataStatementExecutor} decides for a write. */
+    private static boolean mayPrecedeDependencies(Statement statement) {
+        return statement instanceof Statement.EndTransaction(boolean commit)
+                ? commit
+                : statement instanceof Statement.DataStatement && !(statement instanceof Statement.Select);
     }
 
     /** MySQL converts literals to the connection's character set, and replaces the characters that do not survive. DDL has no later check of its literals. */

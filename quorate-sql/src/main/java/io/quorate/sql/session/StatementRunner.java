@@ -201,12 +201,25 @@ final class StatementRunner {
             // A node that has just stepped down may not have applied every write that it acknowledged.
             readConfirmation = epoch == CommitService.NO_EPOCH
                     ? session.services.getTransactions().getVisibilityBarrier()
-                    : CommitService.adaptCallback(
-                            isQuery
-                                    ? callback -> session.services.commitService.confirmQuery(epoch, callback)
-                                    : callback -> session.services.commitService.confirmRead(epoch, callback));
+                    : confirmAfterReadBarrier(epoch, isQuery);
         }
         control.awaitOrSuspend(readConfirmation);
+    }
+
+    private CompletableFuture<@Nullable Void> confirmAfterReadBarrier(long epoch, boolean isQuery) {
+        CompletableFuture<?> barrier = session.services.getTransactions().getReadBarrier();
+        // A commit whose outcome is unknown has ended the epoch, which the confirmation reports.
+        return barrier.isDone()
+                ? requestConfirmation(epoch, isQuery)
+                : barrier.handle((_, _) -> true).thenCompose(_ -> requestConfirmation(epoch, isQuery));
+    }
+
+    private CompletableFuture<@Nullable Void> requestConfirmation(long epoch, boolean isQuery) {
+        CommitService commitService = session.services.commitService;
+        return CommitService.adaptCallback(
+                isQuery
+                        ? callback -> commitService.confirmQuery(epoch, callback)
+                        : callback -> commitService.confirmRead(epoch, callback));
     }
 
     /** Returns null if the statement is to be run again. */

@@ -69,6 +69,11 @@ final class RowSelector {
         return rows;
     }
 
+    /** Returns whether the WHERE clause, which must have no subquery, holds for {@code row}. */
+    boolean matchesRow(@Nullable Object[] row, ExecutionContext context) {
+        return read.path().getFilter().isTrue(row, context);
+    }
+
     static boolean hasSafeUpdates(ExecutionContext context) {
         return Objects.equals(context.getSessionAccess().getSystemVariable("sql_safe_updates", false), 1L);
     }

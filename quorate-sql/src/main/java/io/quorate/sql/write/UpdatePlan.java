@@ -27,6 +27,8 @@ public final class UpdatePlan implements WritePlan {
     /** Null unless the assignments read the target, which they can only through a derived table or a WITH query. */
     private final @Nullable WriteDeferral deferral;
 
+    private final @Nullable UpdateDryRun dryRun;
+
     public UpdatePlan(Statement.Update statement, PlanningContext planning) {
         target = planning.useTable(statement.table());
         TableLayout table = target.table();
@@ -42,6 +44,7 @@ public final class UpdatePlan implements WritePlan {
                 ? new WriteDeferral(planning.tables().listDerivedReads(target), selectionUseCount)
                 : null;
         foreignKeys = new ForeignKeyPlan(target, new ForeignKeyPlan.Writes(false, false, assignments), planning);
+        dryRun = foreignKeys.isEmpty() ? UpdateDryRun.createIfSupported(statement, table, selector, assignments) : null;
     }
 
     @Override
@@ -65,6 +68,18 @@ public final class UpdatePlan implements WritePlan {
             editor.finishRow();
         }
         return createResult(rows.size(), changedCount, context);
+    }
+
+    /**
+     * Follows an execution that has acquired one lock and changed one row. Its reply does not wait for the row's pending
+     * commits if it would be the same after the loss of any of them.
+     */
+    public void deferDependency(ExecutionContext context) {
+        if (dryRun != null && context.getWarningCount() == 0) {
+            context.getTransaction()
+                    .deferDependency(image -> dryRun.changesImage(
+                            image, new RowEditor(context.getWrites(target), foreignKeys, context, ignore), context));
+        }
     }
 
     /** Once {@code deferral} requires it, no row is written until all have their values. Returns the number of changed rows. */
