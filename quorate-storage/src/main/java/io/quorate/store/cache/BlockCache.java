@@ -3,6 +3,7 @@ package io.quorate.store.cache;
 import io.quorate.base.ByteWriter;
 import io.quorate.platform.NativeMemory;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -10,6 +11,8 @@ import java.util.concurrent.atomic.AtomicLong;
  * reader pins memory or waits. Thread-safe until it is closed.
  */
 public final class BlockCache implements AutoCloseable {
+    public static final int NOT_CACHED = -1;
+
     private static final int MAX_SHARD_COUNT = 16;
     private static final long MIN_SHARD_BYTES = 1 << 20;
     /** 2^64 divided by the golden ratio. */
@@ -33,19 +36,50 @@ public final class BlockCache implements AutoCloseable {
 
     /** Replaces the contents of {@code target} with the block, and returns whether it was cached. */
     public boolean copyBlock(long id, ByteWriter target) {
-        return copyParts(id, 0, Integer.MAX_VALUE, target);
+        long hash = computeHash(id);
+        return selectShard(hash).copyBlock(id, hash, target);
     }
 
-    /** Like {@link #copyBlock}, but copies only up to {@code length} bytes from {@code offset} on, and the last eight. */
-    public boolean copyParts(long id, int offset, int length, ByteWriter target) {
+    /**
+     * Copies one cache line of a block, from {@code offset} on, and touches no other part of it. Returns the block's tag, or
+     * {@link #NOT_CACHED}. Bytes beyond the end of the block are arbitrary.
+     */
+    public int copyLine(long id, int offset, byte[] target) {
         long hash = computeHash(id);
-        return selectShard(hash).copyParts(id, hash, offset, length, target);
+        return selectShard(hash).copyLine(id, hash, offset, target);
+    }
+
+    /**
+     * Loads the index entry of a block into the processor's cache. Java has no prefetch instruction, but the processor
+     * continues past a load whose value nothing waits for. The result is arbitrary; store it, so that the load is compiled.
+     */
+    public long prefetchSlot(long id) {
+        long hash = computeHash(id);
+        return selectShard(hash).prefetchSlot(hash);
+    }
+
+    /** Like {@link #prefetchSlot}, for what {@link #copyLine} reads. */
+    public long prefetchLine(long id, int offset) {
+        long hash = computeHash(id);
+        return selectShard(hash).prefetchLine(id, hash, offset);
+    }
+
+    /** Returns whether the block is cached, which counts as a use. */
+    public boolean hasBlock(long id) {
+        long hash = computeHash(id);
+        return selectShard(hash).hasBlock(id, hash);
     }
 
     /** Caches a block, unless it is too large or another thread is changing its shard. */
     public void offerBlock(long id, byte[] array, int offset, int length) {
+        offerBlock(id, array, offset, length, 0);
+    }
+
+    /** {@code tag} is a number below 64 that {@link #copyLine} returns. */
+    public void offerBlock(long id, byte[] array, int offset, int length, int tag) {
         long hash = computeHash(id);
-        selectShard(hash).offerBlock(id, hash, array, offset, length);
+        selectShard(hash)
+                .offerBlock(id, hash, array, offset, length, Objects.checkIndex(tag, NativeMemory.CACHE_LINE_BYTES));
     }
 
     private static long computeHash(long id) {

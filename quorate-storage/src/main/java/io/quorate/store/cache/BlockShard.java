@@ -7,8 +7,6 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import io.quorate.base.ByteWriter;
 import io.quorate.platform.NativeMemory;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
-import java.nio.ByteOrder;
 import java.util.concurrent.locks.StampedLock;
 
 /**
@@ -16,11 +14,12 @@ import java.util.concurrent.locks.StampedLock;
  * third appends its block again. Thread-safe; a reader validates its copy afterwards.
  *
  * <p>A bucket is one cache line of four slots. A slot is a block's id and its position, which is the number of bytes that
- * were appended before it. The ring holds each block after its length.
+ * were appended before it. The ring holds each block after its length, from the start of a cache line. The low bits of a
+ * position are therefore free for the block's tag.
  */
 final class BlockShard {
-    private static final ValueLayout.OfLong BIG_ENDIAN_LONG =
-            ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
+    private static final int LINE_BYTES = NativeMemory.CACHE_LINE_BYTES;
+    private static final long TAG_MASK = LINE_BYTES - 1;
     private static final int BUCKET_BYTES = NativeMemory.CACHE_LINE_BYTES;
     private static final int SLOT_BYTES = 2 * Long.BYTES;
     /** Fills a quarter of the slots with blocks of 4 KiB. */
@@ -45,50 +44,80 @@ final class BlockShard {
     BlockShard(MemorySegment memory) {
         bucketCount = memory.byteSize() / SHARD_BYTES_PER_BUCKET;
         buckets = memory.asSlice(0, bucketCount * BUCKET_BYTES);
-        ring = memory.asSlice(buckets.byteSize());
+        ring = memory.asSlice(buckets.byteSize() + LINE_BYTES - Integer.BYTES);
         maxBlockBytes = (int) Math.min(MAX_BLOCK_BYTES, ring.byteSize() / 4);
-        capacity = ring.byteSize() - Integer.BYTES - maxBlockBytes;
+        capacity = (ring.byteSize() - Integer.BYTES - maxBlockBytes) & -LINE_BYTES;
         // Position 0 is then already overwritten, so a zeroed slot refers to no block.
         endPosition = 2 * capacity;
     }
 
-    boolean copyParts(long id, long hash, int offset, int length, ByteWriter target) {
+    boolean copyBlock(long id, long hash, ByteWriter target) {
         for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
             long stamp = lock.tryOptimisticRead();
-            if (stamp == 0) {
-                Thread.onSpinWait();
-                continue;
-            }
             long slot = findSlot(id, hash);
-            long position = slot == NO_SLOT ? 0 : readPosition(slot);
             if (slot != NO_SLOT) {
-                copyFromRing(position, offset, length, target);
+                long start = findStart(slot);
+                // An append may be overwriting the length.
+                int blockBytes = Math.clamp(ring.get(JAVA_INT_UNALIGNED, start), 0, maxBlockBytes);
+                target.reset();
+                target.reserve(blockBytes);
+                MemorySegment.copy(ring, start + Integer.BYTES, MemorySegment.ofArray(target.array()), 0, blockBytes);
             }
-            boolean isAging = endPosition - position > capacity - capacity / 3;
-            if (lock.validate(stamp)) {
-                if (slot != NO_SLOT && isAging) {
-                    renewBlock(slot, stamp);
-                }
+            if (finishRead(slot, stamp)) {
                 return slot != NO_SLOT;
             }
         }
         return false;
     }
 
-    /** Stays within the ring even if an append overwrites the block meanwhile. */
-    private void copyFromRing(long position, int offset, int length, ByteWriter target) {
-        long start = Math.floorMod(position, capacity);
-        int blockBytes = Math.clamp(ring.get(JAVA_INT_UNALIGNED, start), 0, maxBlockBytes);
-        target.reset();
-        target.reserve(blockBytes);
-        if (offset < blockBytes) {
-            int count = Math.min(length, blockBytes - offset);
-            MemorySegment.copy(ring, JAVA_BYTE, start + Integer.BYTES + offset, target.array(), offset, count);
+    int copyLine(long id, long hash, int offset, byte[] target) {
+        for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT && offset <= maxBlockBytes - LINE_BYTES; attempt++) {
+            long stamp = lock.tryOptimisticRead();
+            long slot = findSlot(id, hash);
+            int tag = BlockCache.NOT_CACHED;
+            if (slot != NO_SLOT) {
+                tag = readTag(slot);
+                MemorySegment.copy(
+                        ring, findStart(slot) + Integer.BYTES + offset, MemorySegment.ofArray(target), 0, LINE_BYTES);
+            }
+            if (finishRead(slot, stamp)) {
+                return tag;
+            }
         }
-        if (blockBytes >= Long.BYTES) {
-            target.truncate(blockBytes - Long.BYTES);
-            target.writeLong(ring.get(BIG_ENDIAN_LONG, start + Integer.BYTES + target.length()));
+        return BlockCache.NOT_CACHED;
+    }
+
+    long prefetchSlot(long hash) {
+        return buckets.get(JAVA_LONG, getBucketOffset(hash));
+    }
+
+    long prefetchLine(long id, long hash, int offset) {
+        long slot = offset < maxBlockBytes ? findSlot(id, hash) : NO_SLOT;
+        return slot == NO_SLOT ? 0 : ring.get(JAVA_BYTE, findStart(slot) + Integer.BYTES + offset);
+    }
+
+    boolean hasBlock(long id, long hash) {
+        long stamp = lock.tryOptimisticRead();
+        long slot = findSlot(id, hash);
+        return finishRead(slot, stamp) && slot != NO_SLOT;
+    }
+
+    /** Stays within the ring even if an append changes the slot meanwhile. */
+    private long findStart(long slot) {
+        return Math.floorMod(readPosition(slot), capacity);
+    }
+
+    /** Returns whether what was read since {@code stamp} is valid, and then renews an aging block. */
+    private boolean finishRead(long slot, long stamp) {
+        boolean isAging = slot != NO_SLOT && endPosition - readPosition(slot) > capacity - capacity / 3;
+        if (!lock.validate(stamp)) {
+            Thread.onSpinWait();
+            return false;
         }
+        if (isAging) {
+            renewBlock(slot, stamp);
+        }
+        return true;
     }
 
     private void renewBlock(long slot, long readStamp) {
@@ -97,14 +126,14 @@ final class BlockShard {
             try {
                 long start = readPosition(slot) % capacity;
                 int length = ring.get(JAVA_INT_UNALIGNED, start);
-                appendBlock(slot, ring.asSlice(start + Integer.BYTES, length));
+                appendBlock(slot, ring.asSlice(start + Integer.BYTES, length), readTag(slot));
             } finally {
                 lock.unlockWrite(stamp);
             }
         }
     }
 
-    void offerBlock(long id, long hash, byte[] array, int offset, int length) {
+    void offerBlock(long id, long hash, byte[] array, int offset, int length, int tag) {
         long stamp = length <= maxBlockBytes ? lock.tryWriteLock() : 0;
         if (stamp == 0) {
             return;
@@ -113,7 +142,7 @@ final class BlockShard {
             if (findSlot(id, hash) == NO_SLOT) {
                 long slot = findOldestSlot(hash);
                 buckets.set(JAVA_LONG, slot, id);
-                appendBlock(slot, MemorySegment.ofArray(array).asSlice(offset, length));
+                appendBlock(slot, MemorySegment.ofArray(array).asSlice(offset, length), tag);
             }
         } finally {
             lock.unlockWrite(stamp);
@@ -121,12 +150,12 @@ final class BlockShard {
     }
 
     /** {@code block} may be the part of the ring that is overwritten. */
-    private void appendBlock(long slot, MemorySegment block) {
+    private void appendBlock(long slot, MemorySegment block, int tag) {
         long start = endPosition % capacity;
         MemorySegment.copy(block, 0, ring, start + Integer.BYTES, block.byteSize());
         ring.set(JAVA_INT_UNALIGNED, start, (int) block.byteSize());
-        buckets.set(JAVA_LONG, slot + Long.BYTES, endPosition);
-        endPosition += Integer.BYTES + block.byteSize();
+        buckets.set(JAVA_LONG, slot + Long.BYTES, endPosition | tag);
+        endPosition += (Integer.BYTES + block.byteSize() + LINE_BYTES - 1) & -LINE_BYTES;
     }
 
     private long findSlot(long id, long hash) {
@@ -149,7 +178,11 @@ final class BlockShard {
     }
 
     private long readPosition(long slot) {
-        return buckets.get(JAVA_LONG, slot + Long.BYTES);
+        return buckets.get(JAVA_LONG, slot + Long.BYTES) & ~TAG_MASK;
+    }
+
+    private int readTag(long slot) {
+        return (int) (buckets.get(JAVA_LONG, slot + Long.BYTES) & TAG_MASK);
     }
 
     private long getBucketOffset(long hash) {

@@ -94,7 +94,7 @@ final class EntryRing {
         long position = endPosition;
         long offset = getOffset(position);
         memory.set(JAVA_SHORT_UNALIGNED, offset + Long.BYTES, (short) row.length);
-        MemorySegment.copy(key.bytes, 0, memory, JAVA_BYTE, offset + HEADER_BYTES, key.bytes.length);
+        writeBytes(offset + HEADER_BYTES, key.bytes);
         writeRow(offset, key, row);
         advanceEnd(HEADER_BYTES + key.bytes.length + row.length);
         return position;
@@ -112,7 +112,7 @@ final class EntryRing {
 
     private void writeRow(long offset, RowKey key, byte[] row) {
         memory.set(JAVA_LONG_UNALIGNED, offset, encodeKeyHeader(key) << Short.SIZE | row.length);
-        MemorySegment.copy(row, 0, memory, JAVA_BYTE, offset + HEADER_BYTES + key.bytes.length, row.length);
+        writeBytes(offset + HEADER_BYTES + key.bytes.length, row);
     }
 
     /** Returns whether the entry at {@code position} exists and belongs to {@code key}. */
@@ -135,7 +135,7 @@ final class EntryRing {
     byte[] readRow(long position, RowKey key) {
         long offset = getOffset(position);
         byte[] row = new byte[(int) memory.get(JAVA_LONG_UNALIGNED, offset) & MAX_ENTRY_BYTES];
-        MemorySegment.copy(memory, JAVA_BYTE, offset + HEADER_BYTES + key.bytes.length, row, 0, row.length);
+        readBytes(offset + HEADER_BYTES + key.bytes.length, row);
         return row;
     }
 
@@ -144,8 +144,18 @@ final class EntryRing {
         long offset = getOffset(position);
         long keyHeader = memory.get(JAVA_LONG_UNALIGNED, offset) >>> Short.SIZE;
         byte[] key = new byte[(int) keyHeader & MAX_ENTRY_BYTES];
-        MemorySegment.copy(memory, JAVA_BYTE, offset + HEADER_BYTES, key, 0, key.length);
+        readBytes(offset + HEADER_BYTES, key);
         return new RowKey((int) (keyHeader >>> Short.SIZE), key);
+    }
+
+    // With a node's compiler options, the overloads of MemorySegment.copy for arrays call into the JVM.
+
+    private void writeBytes(long offset, byte[] source) {
+        MemorySegment.copy(MemorySegment.ofArray(source), 0, memory, offset, source.length);
+    }
+
+    private void readBytes(long offset, byte[] target) {
+        MemorySegment.copy(memory, offset, MemorySegment.ofArray(target), 0, target.length);
     }
 
     private long getOffset(long position) {

@@ -5,7 +5,6 @@ import io.quorate.base.ByteWriter;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
-import java.util.Arrays;
 
 /** Operations on the leading bytes of keys, for sorting and for prefix compression. */
 public final class KeyPrefix {
@@ -64,9 +63,20 @@ public final class KeyPrefix {
         if (length <= 0) {
             return 0;
         }
-        long prefix = offset + Long.BYTES <= array.length
-                ? (long) LONG.get(array, offset)
-                : (long) LONG.get(Arrays.copyOfRange(array, offset, offset + Long.BYTES), 0);
+        long prefix = offset + Long.BYTES <= array.length ? (long) LONG.get(array, offset) : readTail(array, offset);
         return length >= Long.BYTES ? prefix : prefix & ~(-1L >>> (length * Byte.SIZE));
+    }
+
+    public static long readPrefix(byte[] key) {
+        return readPrefix(key, 0, key.length);
+    }
+
+    /** Reads the fewer than eight bytes from {@code offset} to the end of {@code array}. */
+    private static long readTail(byte[] array, int offset) {
+        long prefix = 0;
+        for (int i = offset, shift = Long.SIZE - Byte.SIZE; i < array.length; i++, shift -= Byte.SIZE) {
+            prefix |= Byte.toUnsignedLong(array[i]) << shift;
+        }
+        return prefix;
     }
 }

@@ -1,10 +1,14 @@
 package io.quorate.store.sst;
 
 import static io.quorate.store.sst.SstFormat.readFixedInt;
+import static java.util.Objects.requireNonNull;
 
 import io.quorate.base.ByteReader;
 import io.quorate.store.entry.KeyPrefix;
+import io.quorate.store.sst.EntryFormat.IndexEntry;
+import io.quorate.store.sst.SstFormat.BlockHandle;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** The entries of an uncompressed data or index block, and its restart points, at which keys are stored whole. */
 final class Block {
@@ -17,6 +21,9 @@ final class Block {
     private final int start;
     private final int entriesEnd;
     private final int restartCount;
+
+    /** Those of the restart points, in a block that is searched often. A search then touches few cache lines. */
+    private long @Nullable [] keyPrefixes;
 
     Block(ByteReader contents, BlockDecoder decoder) throws TableFileException {
         array = contents.array();
@@ -57,13 +64,42 @@ final class Block {
         }
     }
 
+    /** Prepares this index block for many searches. Must precede its publication to other threads. */
+    void indexKeyPrefixes(EntryFormat format) {
+        long[] prefixes = new long[restartCount];
+        for (int i = 0; i < restartCount; i++) {
+            IndexEntry entry = format.readIndexEntry(readEntries(i));
+            prefixes[i] = KeyPrefix.readPrefix(array, entry.keyStart(), entry.keyEnd() - entry.keyStart());
+        }
+        keyPrefixes = prefixes;
+    }
+
+    /** Returns the block of this index that covers the start of {@code query}, or null if all keys are below that. */
+    @Nullable
+    BlockHandle findChild(FileQuery query, EntryFormat format) {
+        int number = countRestartsBelow(query.range().start(), format);
+        return number < restartCount ? readChild(number, format) : null;
+    }
+
+    BlockHandle readChild(int restartNumber, EntryFormat format) {
+        return format.readIndexEntry(readEntries(restartNumber)).block();
+    }
+
+    /** Requires {@link #indexKeyPrefixes}. */
+    long getKeyPrefix(int restartNumber) {
+        return requireNonNull(keyPrefixes)[restartNumber];
+    }
+
     /** Returns the number of restart points whose keys, without their trailers, are below {@code key}. */
     int countRestartsBelow(byte[] key, EntryFormat format) {
         long keyPrefix = KeyPrefix.readPrefix(key, 0, key.length);
+        long[] prefixes = keyPrefixes;
         int low = 0;
         for (int high = restartCount; low < high; ) {
             int middle = (low + high) >>> 1;
-            if (isRestartBelow(middle, key, keyPrefix, format)) {
+            if ((prefixes != null && prefixes[middle] != keyPrefix)
+                    ? Long.compareUnsigned(prefixes[middle], keyPrefix) < 0
+                    : isRestartBelow(middle, key, keyPrefix, format)) {
                 low = middle + 1;
             } else {
                 high = middle;

@@ -16,37 +16,34 @@ import org.rocksdb.SstFileMetaData;
 public final class FileTree {
     public static final FileTree EMPTY = new FileTree();
 
-    /**
-     * @param smallestSequence the only sequence number of an ingested file, whose entries store 0
-     * @param file null if it could not be opened, which fails the lookups that need it
-     */
-    record Member(
-            byte[] smallestKey,
-            byte[] largestKey,
-            long smallestSequence,
-            @Nullable TableFile file) {}
-
     /** From the newest data to the oldest. */
-    private final List<List<Member>> runs = new ArrayList<>();
+    private final List<FileRun> runs = new ArrayList<>();
+
+    /** By run. */
+    private final FilterDirectory[] filterDirectories;
 
     private final Map<String, TableFile> openFiles = new HashMap<>();
     private @Nullable IOException openFailure;
 
-    private FileTree() {}
+    private FileTree() {
+        filterDirectories = new FilterDirectory[0];
+    }
 
     /** Shares the files that {@code previous} has, and opens others while it has fewer than {@code maxFileCount}. Blocks. */
     public FileTree(FlushedFiles listing, FileTree previous, long maxFileCount, BlockCache cache) {
         for (List<SstFileMetaData> level : listing.getLevels()) {
             if (!level.isEmpty()) {
-                runs.add(level.stream()
-                        .map(file -> new Member(
+                runs.add(new FileRun(level.stream()
+                        .map(file -> new FileRun.Member(
                                 file.smallestKey(),
                                 file.largestKey(),
                                 file.smallestSeqno(),
                                 openFile(file, previous, maxFileCount, cache)))
-                        .toList());
+                        .toList()));
             }
         }
+        filterDirectories =
+                runs.stream().map(run -> new FilterDirectory(run.listMembers())).toArray(FilterDirectory[]::new);
     }
 
     /** Returns whether this platform can probe RocksDB's filters, without which a lookup would read every run. */
@@ -83,13 +80,18 @@ public final class FileTree {
     /** Returns the files from the newest data to the oldest. */
     List<TableFile> listOpenFiles() {
         return runs.stream()
-                .flatMap(List::stream)
+                .flatMap(run -> run.listMembers().stream())
                 .flatMap(member -> Stream.ofNullable(member.file()))
                 .toList();
     }
 
     public int getRunCount() {
         return runs.size();
+    }
+
+    /** Probes the cached filters for the single key of {@code query}. Starts no read. */
+    public RunFilter filterRuns(FileQuery query) {
+        return new RunFilter(filterDirectories, query);
     }
 
     /** Run 0 has the newest data. {@code listener} is called whenever the run stops being {@code PENDING}. */

@@ -3,7 +3,6 @@ package io.quorate.store.sst;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
-import io.quorate.base.ByteWriter;
 import io.quorate.store.cache.BlockCache;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
@@ -28,6 +27,14 @@ final class FilterPartition {
     /** The filters hash with a preview version of XXH3, which no Java library has. */
     private static final @Nullable MethodHandle HASH_FUNCTION = findHashFunction();
 
+    private static final ThreadLocal<byte[]> LINE = ThreadLocal.withInitial(() -> new byte[LINE_BYTES]);
+
+    enum Probe {
+        ABSENT,
+        MAY_CONTAIN,
+        NOT_CACHED
+    }
+
     private FilterPartition() {}
 
     static boolean isSupported() {
@@ -44,25 +51,45 @@ final class FilterPartition {
         }
     }
 
-    /** Like {@link BlockCache#copyBlock} for a partition of {@code length} bytes, but copies only what a probe reads. */
-    static boolean copyProbedBytes(BlockCache cache, long id, int length, long hash, ByteWriter target) {
-        return cache.copyParts(
-                        id, length < LINE_BYTES + TRAILER_BYTES ? 0 : selectLine(length, hash), LINE_BYTES, target)
-                && target.length() == length;
+    /** Caches the partition at the start of {@code array} with its number of probes, so that a probe reads only one line. */
+    static void offerPartition(BlockCache cache, long id, int storedLength, byte[] array, int length) {
+        // A probe selects its line by the stored length.
+        cache.offerBlock(id, array, 0, length, length == storedLength ? readProbeCount(array, length) : 0);
     }
 
-    /** Returns true for a kind of filter that it does not know. The partition is at the start of {@code array}. */
+    /** Probes what {@link #offerPartition} has cached as {@code id}. */
+    static Probe probeCache(BlockCache cache, long id, int storedLength, long hash) {
+        byte[] line = LINE.get();
+        int probeCount = cache.copyLine(id, selectLine(storedLength, hash), line);
+        if (probeCount == BlockCache.NOT_CACHED) {
+            return Probe.NOT_CACHED;
+        }
+        return probeLine(line, 0, probeCount, hash) ? Probe.MAY_CONTAIN : Probe.ABSENT;
+    }
+
+    /** Loads what {@link #probeCache} will read, like {@link BlockCache#prefetchLine}. */
+    static long prefetchLine(BlockCache cache, long id, int storedLength, long hash) {
+        return cache.prefetchLine(id, selectLine(storedLength, hash));
+    }
+
+    /** The partition is at the start of {@code array}. */
     static boolean mayContain(byte[] array, int length, long hash) {
+        return probeLine(array, selectLine(length, hash), readProbeCount(array, length), hash);
+    }
+
+    /** Returns 0, with which every key passes, for a kind of filter that it does not know. */
+    private static int readProbeCount(byte[] array, int length) {
         int trailer = length - TRAILER_BYTES;
-        if (trailer < LINE_BYTES
+        boolean isUnknown = trailer < LINE_BYTES
                 || array[trailer] != -1
                 || (array[trailer + 1] | array[trailer + 3] | array[trailer + 4]) != 0
-                || Byte.toUnsignedInt(array[trailer + 2]) > MAX_PROBE_COUNT) {
-            return true;
-        }
-        int line = selectLine(length, hash);
+                || Byte.toUnsignedInt(array[trailer + 2]) > MAX_PROBE_COUNT;
+        return isUnknown ? 0 : array[trailer + 2];
+    }
+
+    private static boolean probeLine(byte[] array, int line, int probeCount, long hash) {
         int probe = (int) (hash >>> Integer.SIZE);
-        for (int count = array[trailer + 2]; count > 0; count--, probe *= PROBE_MULTIPLIER) {
+        for (int count = probeCount; count > 0; count--, probe *= PROBE_MULTIPLIER) {
             int bit = probe >>> PROBE_SHIFT;
             if ((array[line + bit / Byte.SIZE] & (1 << (bit % Byte.SIZE))) == 0) {
                 return false;

@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,27 +62,24 @@ public final class IndexPreloader {
         }
     }
 
-    private ByteReader loadRoot(TableFile file, BlockHandle handle, AtomicReference<byte @Nullable []> resident)
-            throws IOException {
-        byte[] contents = resident.get();
-        if (contents != null) {
-            return new ByteReader(contents);
+    private Block loadRoot(TableFile file, BlockHandle handle, ResidentRoot resident) throws IOException {
+        Block root = resident.findBlock();
+        if (root != null) {
+            return root;
         }
         remainingBytes -= handle.length();
         if (cache.copyBlock(file.firstBlockId() + handle.offset(), buffer)) {
-            return new ByteReader(buffer.toByteArray());
+            return new Block(new ByteReader(buffer.toByteArray()), file.decoder());
         }
-        contents = readBlock(file, handle, true);
-        if (contents.length <= TableFile.MAX_RESIDENT_ROOT_BYTES) {
-            resident.set(contents);
-        } else {
+        byte[] contents = readBlock(file, handle, true);
+        if (!resident.offerContents(new ByteReader(contents))) {
             cache.offerBlock(file.firstBlockId() + handle.offset(), contents, 0, contents.length);
         }
-        return new ByteReader(contents);
+        return new Block(new ByteReader(contents), file.decoder());
     }
 
-    private void preloadPartitions(TableFile file, ByteReader root, boolean isIndex) throws IOException {
-        ByteReader entries = new Block(root, file.decoder()).readEntries();
+    private void preloadPartitions(TableFile file, Block root, boolean isIndex) throws IOException {
+        ByteReader entries = root.readEntries();
         while (entries.hasRemaining() && remainingBytes > 0) {
             preloadPartition(file, file.index().format().readIndexEntry(entries).block(), isIndex);
         }
@@ -92,9 +88,13 @@ public final class IndexPreloader {
     private void preloadPartition(TableFile file, BlockHandle handle, boolean isIndex) throws IOException {
         long id = file.firstBlockId() + handle.offset();
         remainingBytes -= handle.length();
-        if (remainingBytes > 0 && !cache.copyParts(id, 0, 0, buffer)) {
+        if (remainingBytes > 0 && !cache.hasBlock(id)) {
             byte[] contents = readBlock(file, handle, isIndex);
-            cache.offerBlock(id, contents, 0, contents.length);
+            if (isIndex) {
+                cache.offerBlock(id, contents, 0, contents.length);
+            } else {
+                FilterPartition.offerPartition(cache, id, handle.length(), contents, contents.length);
+            }
         }
     }
 

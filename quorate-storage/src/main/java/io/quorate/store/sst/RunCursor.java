@@ -1,6 +1,5 @@
 package io.quorate.store.sst;
 
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.util.Objects.requireNonNull;
 
 import io.quorate.base.ByteReader;
@@ -9,13 +8,10 @@ import io.quorate.platform.BlockReader;
 import io.quorate.store.entry.KeyRange;
 import io.quorate.store.entry.SortedRun;
 import io.quorate.store.sst.EntryFormat.IndexEntry;
-import io.quorate.store.sst.FileTree.Member;
+import io.quorate.store.sst.FileRun.Member;
 import io.quorate.store.sst.SstFormat.BlockHandle;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
-import java.util.Arrays;
-import java.util.List;
-import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,7 +41,7 @@ final class RunCursor implements SortedRun, BlockReader.Callback {
         FAILED
     }
 
-    private final List<Member> files;
+    private final FileRun files;
     private final boolean isOldestRun;
     private final FileQuery query;
     private final KeyRange range;
@@ -66,7 +62,7 @@ final class RunCursor implements SortedRun, BlockReader.Callback {
 
     private int dataBlockCount;
 
-    RunCursor(List<Member> files, boolean isOldestRun, FileQuery query, Runnable listener) {
+    RunCursor(FileRun files, boolean isOldestRun, FileQuery query, Runnable listener) {
         this.files = files;
         this.isOldestRun = isOldestRun;
         this.query = query;
@@ -74,7 +70,7 @@ final class RunCursor implements SortedRun, BlockReader.Callback {
         range = query.range();
         direction = query.descending() ? -1 : 1;
         scanner = new DataBlockScanner(query);
-        fileNumber = findFirstFile() - direction;
+        fileNumber = files.findFirstFile(query) - direction;
         enterNextFile();
     }
 
@@ -105,15 +101,15 @@ final class RunCursor implements SortedRun, BlockReader.Callback {
     private void loadBlock() {
         TableFile current = requireNonNull(file);
         BlockHandle handle = requireNonNull(nextBlock);
-        Buffers buffers = BUFFERS.get();
-        ByteReader contents = findCachedBlock(current, handle, buffers.block());
-        if (contents != null) {
-            try {
-                runStep(contents, buffers);
-            } catch (IOException | RuntimeException _) {
-                step = Step.FAILED;
+        try {
+            if (runStepInMemory(current, handle)) {
+                return;
             }
-        } else if (handle.length() > MAX_BLOCK_BYTES) {
+        } catch (IOException | RuntimeException _) {
+            step = Step.FAILED;
+            return;
+        }
+        if (handle.length() > MAX_BLOCK_BYTES) {
             step = Step.FAILED;
         } else {
             isPending = true;
@@ -129,7 +125,7 @@ final class RunCursor implements SortedRun, BlockReader.Callback {
         Buffers buffers = BUFFERS.get();
         buffers.block().reset();
         buffers.block().reserve((int) bytes.byteSize());
-        MemorySegment.copy(bytes, JAVA_BYTE, 0, buffers.block().array(), 0, (int) bytes.byteSize());
+        MemorySegment.ofArray(buffers.block().array()).copyFrom(bytes);
         try {
             ByteReader contents =
                     current.decoder().decodeBlock(handle, buffers.block().array(), 0, buffers.decompressed());
@@ -154,30 +150,47 @@ final class RunCursor implements SortedRun, BlockReader.Callback {
         listener.run();
     }
 
-    private @Nullable ByteReader findCachedBlock(TableFile current, BlockHandle handle, ByteWriter buffer) {
-        AtomicReference<byte @Nullable []> root = selectRoot(current);
-        byte[] resident = root == null ? null : root.get();
+    /** Returns false if the next block must be read from the disk. */
+    private boolean runStepInMemory(TableFile current, BlockHandle handle) throws TableFileException {
+        ResidentRoot root = selectRoot(current);
+        Block resident = root == null ? null : root.findBlock();
         if (resident != null) {
-            return new ByteReader(resident);
+            searchRoot(resident, current.index().format());
+            return true;
         }
         long id = current.firstBlockId() + handle.offset();
-        boolean isCached = step == Step.FILTER_PARTITION
-                ? FilterPartition.copyProbedBytes(query.cache(), id, handle.length(), query.filterHash(), buffer)
-                : query.cache().copyBlock(id, buffer);
-        return isCached ? new ByteReader(buffer.array(), 0, buffer.length()) : null;
+        if (step == Step.FILTER_PARTITION) {
+            FilterPartition.Probe probe =
+                    FilterPartition.probeCache(query.cache(), id, handle.length(), query.filterHash());
+            if (probe != FilterPartition.Probe.NOT_CACHED) {
+                leaveFilter(probe == FilterPartition.Probe.MAY_CONTAIN);
+            }
+            return probe != FilterPartition.Probe.NOT_CACHED;
+        }
+        Buffers buffers = BUFFERS.get();
+        if (!query.cache().copyBlock(id, buffers.block())) {
+            return false;
+        }
+        runStep(new ByteReader(buffers.block().array(), 0, buffers.block().length()), buffers);
+        return true;
     }
 
-    private void cacheBlock(TableFile current, BlockHandle handle, ByteReader contents) {
-        AtomicReference<byte @Nullable []> root = selectRoot(current);
-        if (root != null && contents.remaining() <= TableFile.MAX_RESIDENT_ROOT_BYTES) {
-            root.set(Arrays.copyOf(contents.array(), contents.remaining()));
-        } else if (isWorthCaching(current)) {
+    private void cacheBlock(TableFile current, BlockHandle handle, ByteReader contents) throws TableFileException {
+        ResidentRoot root = selectRoot(current);
+        if (step == Step.FILTER_PARTITION) {
+            FilterPartition.offerPartition(
+                    query.cache(),
+                    current.firstBlockId() + handle.offset(),
+                    handle.length(),
+                    contents.array(),
+                    contents.remaining());
+        } else if ((root == null || !root.offerContents(contents)) && isWorthCaching(current)) {
             query.cache()
                     .offerBlock(current.firstBlockId() + handle.offset(), contents.array(), 0, contents.remaining());
         }
     }
 
-    private @Nullable AtomicReference<byte @Nullable []> selectRoot(TableFile current) {
+    private @Nullable ResidentRoot selectRoot(TableFile current) {
         return switch (step) {
             case INDEX_ROOT -> current.indexRoot();
             case FILTER_ROOT -> current.filterRoot();
@@ -197,49 +210,18 @@ final class RunCursor implements SortedRun, BlockReader.Callback {
         TableFile current = requireNonNull(file);
         EntryFormat format = current.index().format();
         switch (step) {
-            case FILTER_ROOT -> searchFilterRoot(new Block(contents, current.decoder()), format);
-            case FILTER_PARTITION -> {
-                if (FilterPartition.mayContain(contents.array(), contents.remaining(), query.filterHash())) {
-                    enterIndex();
-                } else {
-                    enterNextFile();
-                }
-            }
-            case INDEX_ROOT -> searchIndexRoot(new Block(contents, current.decoder()), format);
+            case FILTER_ROOT, INDEX_ROOT -> searchRoot(new Block(contents, current.decoder()), format);
+            case FILTER_PARTITION ->
+                leaveFilter(FilterPartition.mayContain(contents.array(), contents.remaining(), query.filterHash()));
             case INDEX_PARTITION -> searchPartition(new Block(contents, current.decoder()), format);
             case DATA_BLOCK -> scanDataBlock(new Block(contents, current.decoder()), buffers.key());
             case EXHAUSTED, FAILED -> throw new IllegalStateException("no block is needed: step=" + step);
         }
     }
 
-    /** Returns the first file, in the order of the scan, that is not entirely before the range. */
-    private int findFirstFile() {
-        int low = 0;
-        for (int high = files.size(); low < high; ) {
-            int middle = (low + high) >>> 1;
-            if (query.descending() ? startsBelowEnd(files.get(middle)) : endsBelowStart(files.get(middle))) {
-                low = middle + 1;
-            } else {
-                high = middle;
-            }
-        }
-        return query.descending() ? low - 1 : low;
-    }
-
-    private boolean startsBelowEnd(Member member) {
-        return range.isBelowEnd(member.smallestKey(), 0, member.smallestKey().length);
-    }
-
-    private boolean endsBelowStart(Member member) {
-        return range.isBelowStart(member.largestKey(), 0, member.largestKey().length);
-    }
-
     private void enterNextFile() {
-        for (fileNumber += direction; fileNumber >= 0 && fileNumber < files.size(); fileNumber += direction) {
-            Member member = files.get(fileNumber);
-            if (endsBelowStart(member) || !startsBelowEnd(member)) {
-                break;
-            }
+        for (fileNumber += direction; files.overlapsRange(fileNumber, query); fileNumber += direction) {
+            Member member = files.getMember(fileNumber);
             if (member.smallestSequence() <= query.maxSequence()) {
                 enterFile(member.file());
                 return;
@@ -260,14 +242,24 @@ final class RunCursor implements SortedRun, BlockReader.Callback {
         }
     }
 
-    private void searchFilterRoot(Block root, EntryFormat format) {
-        int number = root.countRestartsBelow(range.start(), format);
-        if (number < root.getRestartCount()) {
-            requestBlock(
-                    Step.FILTER_PARTITION,
-                    format.readIndexEntry(root.readEntries(number)).block());
+    private void searchRoot(Block root, EntryFormat format) {
+        if (step == Step.INDEX_ROOT) {
+            searchIndexRoot(root, format);
+            return;
+        }
+        BlockHandle filterPartition = root.findChild(query, format);
+        if (filterPartition != null) {
+            requestBlock(Step.FILTER_PARTITION, filterPartition);
         } else {
             enterIndex();
+        }
+    }
+
+    private void leaveFilter(boolean mayContainKey) {
+        if (mayContainKey) {
+            enterIndex();
+        } else {
+            enterNextFile();
         }
     }
 

@@ -5,38 +5,43 @@ import io.quorate.platform.FileAccess;
 import io.quorate.store.cache.BlockCache;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.concurrent.atomic.AtomicReference;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A table file that is open for asynchronous reads.
  *
  * @param firstBlockId the id in the cache of the block at offset 0
- * @param indexRoot the index of the index partitions, once it has been read and if it is small. The roots are a 300th of
- *     the indexes, and a cache that is too small for the partitions would evict them too.
- * @param filterRoot likewise for the filter partitions
  */
 record TableFile(
         BlockFile file,
         BlockDecoder decoder,
         SstIndex index,
         long firstBlockId,
-        AtomicReference<byte @Nullable []> indexRoot,
-        AtomicReference<byte @Nullable []> filterRoot) {
-    /** Covers a file of about 200 MB with short keys. */
-    static final int MAX_RESIDENT_ROOT_BYTES = 4 << 10;
+        ResidentRoot indexRoot,
+        ResidentRoot filterRoot) {
+    /** The files of the levels have a bounded size, and so have their roots. A merged file of level 0 can be larger. */
+    private static final long MIN_BYTES_FOR_LARGE_ROOTS = 128 << 20;
 
-    /** Blocks. */
+    /** Bounds the heap of a large root. With keys of 8 bytes and rows of 200, the ratio is about 50,000. */
+    private static final int MIN_FILE_TO_ROOT_RATIO = 2048;
+
+    /**
+     * Reads the roots of a large file at once, because a lookup could neither read nor copy them cheaply, and a small filter
+     * root for the {@link FilterDirectory}. Blocks.
+     */
     static TableFile open(Path path, long size, BlockCache cache) throws IOException {
+        long maxRootBytes = size < MIN_BYTES_FOR_LARGE_ROOTS ? 0 : size / MIN_FILE_TO_ROOT_RATIO;
         try (SstFile metadata = new SstFile(path, size, FileAccess.CACHED)) {
             SstIndex index = SstIndex.readFrom(metadata);
-            return new TableFile(
-                    BlockFile.open(path),
-                    metadata.getDecoder(),
-                    index,
-                    cache.allocateIds(size),
-                    new AtomicReference<>(),
-                    new AtomicReference<>());
+            BlockDecoder decoder = metadata.getDecoder();
+            ResidentRoot indexRoot = new ResidentRoot(decoder, index.format());
+            ResidentRoot filterRoot = new ResidentRoot(decoder, index.format());
+            if (index.isPartitioned()) {
+                indexRoot.loadRoot(metadata, index.root(), maxRootBytes);
+            }
+            if (index.filterRoot() != null) {
+                filterRoot.loadRoot(metadata, index.filterRoot(), Math.max(maxRootBytes, ResidentRoot.MAX_SMALL_BYTES));
+            }
+            return new TableFile(BlockFile.open(path), decoder, index, cache.allocateIds(size), indexRoot, filterRoot);
         }
     }
 }

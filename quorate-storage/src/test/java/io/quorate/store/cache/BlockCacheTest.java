@@ -37,6 +37,55 @@ class BlockCacheTest {
         }
     }
 
+    @Test
+    void keepsTagOfRenewedBlock() {
+        byte[] line = new byte[64];
+        byte[] block = new byte[1000];
+        new SplittableRandom(1).nextBytes(block);
+        try (BlockCache cache = new BlockCache(CAPACITY_BYTES)) {
+            assertThat(cache.copyLine(0, 128, line)).isEqualTo(BlockCache.NOT_CACHED);
+            cache.offerBlock(0, block, 0, block.length, 63);
+            for (int id = 1; id < 1000; id++) {
+                offerBlock(cache, id);
+                assertThat(cache.copyLine(0, 128, line)).isEqualTo(63);
+                assertThat(line).isEqualTo(Arrays.copyOfRange(block, 128, 192));
+            }
+        }
+    }
+
+    @Test
+    void returnsOnlyLinesAndTagsOfRequestedBlockWhileOtherThreadsOverwriteIt() {
+        try (BlockCache cache = new BlockCache(CAPACITY_BYTES / 8)) {
+            assertThat(IntStream.range(0, 4)
+                            .parallel()
+                            .map(seed -> countLineHits(cache, seed))
+                            .sum())
+                    .isPositive();
+        }
+    }
+
+    private static int countLineHits(BlockCache cache, int seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        byte[] line = new byte[64];
+        int hitCount = 0;
+        for (int i = 0; i < 200_000; i++) {
+            int id = random.nextInt(16);
+            int offset = random.nextInt(40) * line.length;
+            byte[] block = createBlock(id);
+            var _ = cache.prefetchSlot(id) + cache.prefetchLine(id, offset);
+            int tag = cache.copyLine(id, offset, line);
+            if (tag == BlockCache.NOT_CACHED) {
+                cache.offerBlock(id, block, 0, block.length, id);
+            } else {
+                hitCount++;
+                assertThat(tag).isEqualTo(id);
+                assertThat(Arrays.mismatch(line, 0, line.length, block, offset, offset + line.length))
+                        .isNegative();
+            }
+        }
+        return hitCount;
+    }
+
     private static int countHits(BlockCache cache, int seed) {
         SplittableRandom random = new SplittableRandom(seed);
         ByteWriter target = new ByteWriter();
