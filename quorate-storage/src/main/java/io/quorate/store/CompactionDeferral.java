@@ -1,7 +1,6 @@
 package io.quorate.store;
 
 import io.quorate.base.PeriodicTask;
-import io.quorate.platform.FileDeleter;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -21,6 +20,11 @@ public final class CompactionDeferral implements AutoCloseable {
      */
     private static final double MAX_UPPER_LEVEL_SHARE = 0.28;
 
+    /** The merges begin to free space when no more than this many steps fit before it is low. */
+    private static final int SPARE_STEP_COUNT = 5;
+
+    private final KeyspaceMaintenance maintenance;
+    private final long minSpareBytes;
     private final List<Keyspace> sourceKeyspaces;
     private final List<TieredMerger> mergers;
     private @Nullable PeriodicTask task;
@@ -28,10 +32,12 @@ public final class CompactionDeferral implements AutoCloseable {
     CompactionDeferral(Store store, List<Keyspace> sourceKeyspaces, List<Keyspace> candidates) {
         this.sourceKeyspaces = sourceKeyspaces;
         RocksOptions options = store.getGeneration().database().getOptions();
+        maintenance = store.getMaintenance();
+        minSpareBytes = SPARE_STEP_COUNT * options.getMaxCompactionBytes();
         mergers = candidates.stream()
                 .filter(keyspace -> !keyspace.isShared())
                 .distinct()
-                .map(keyspace -> new TieredMerger(keyspace, store.getMaintenance(), options))
+                .map(keyspace -> new TieredMerger(keyspace, maintenance, options))
                 .toList();
     }
 
@@ -50,16 +56,16 @@ public final class CompactionDeferral implements AutoCloseable {
     }
 
     private synchronized void startUpdates() {
-        Runnable update = () -> updateKeyspaces(FileDeleter.PROCESS.isSpaceLow());
+        Runnable update = () -> updateKeyspaces(maintenance.getSpareBytes());
         update.run();
         task = PeriodicTask.start("defer compactions", UPDATE_INTERVAL, update);
     }
 
     /**
-     * Nothing is deferred while {@code isSpaceLow}. Space beyond the bound is left to the merger that frees the most for
+     * Nothing is deferred while {@code spareBytes} is negative. Space beyond the bound is left to the merger that frees the most for
      * each byte that it rewrites. Level 0 is not counted, because its size does not grow with the time.
      */
-    void updateKeyspaces(boolean isSpaceLow) {
+    void updateKeyspaces(long spareBytes) {
         long totalUpperBytes = 0;
         double maxShare = 0;
         TieredMerger selected = null;
@@ -79,9 +85,13 @@ public final class CompactionDeferral implements AutoCloseable {
                 .map(Keyspace::measureLevelBytes)
                 .mapToLong(levelBytes -> levelBytes[levelBytes.length - 1])
                 .sum();
-        long excessBytes = Math.max(0, totalUpperBytes - (long) (MAX_UPPER_LEVEL_SHARE * sourceBytes));
+        long maxBytes = (long) (MAX_UPPER_LEVEL_SHARE * sourceBytes);
+        // Below half of the bound, the rewrites for each freed byte would soon exceed what one thread can do.
+        long allowedBytes =
+                Math.clamp(totalUpperBytes + Math.min(spareBytes - minSpareBytes, maxBytes), maxBytes / 2, maxBytes);
+        long excessBytes = Math.max(0, totalUpperBytes - allowedBytes);
         for (TieredMerger merger : mergers) {
-            merger.updateKeyspace(isSpaceLow, merger.equals(selected) ? excessBytes : 0);
+            merger.updateKeyspace(spareBytes < 0, merger.equals(selected) ? excessBytes : 0);
         }
     }
 

@@ -34,6 +34,7 @@ final class KeyspaceMaintenance implements AutoCloseable {
     private final Queue<PendingDrop> pendingDrops = new ConcurrentLinkedQueue<>();
     private final AtomicInteger unfinishedDropCount = new AtomicInteger();
     private volatile @Nullable Long lastDropNanos;
+    private volatile long spareBytes = Long.MAX_VALUE;
     private final ScheduledThreadPoolExecutor executor = new ScheduledThreadPoolExecutor(
             1,
             Thread.ofPlatform().name("store-maintenance").daemon().factory(),
@@ -126,6 +127,15 @@ final class KeyspaceMaintenance implements AutoCloseable {
 
     void scheduleTask(ReferenceCounted resource, Duration delay, Runnable task) {
         var _ = executor.schedule(() -> runTask(resource, task), delay.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    /** See {@link Store#setSpareBytes}. */
+    long getSpareBytes() {
+        return spareBytes;
+    }
+
+    void setSpareBytes(long byteCount) {
+        spareBytes = byteCount;
     }
 
     /** Runs {@code merge} with a reference to {@code keyspace}, unless that has been released. */

@@ -482,6 +482,11 @@ public final class Store implements AutoCloseable {
         return bulkWriteLimiter.reserveReplyDelay(byteCount, System.nanoTime());
     }
 
+    /** Records by how much the tables may grow before space is low. A log that is kept for others counts as free. */
+    public void setSpareBytes(long byteCount) {
+        getMaintenance().setSpareBytes(byteCount);
+    }
+
     BulkWriteLimiter getBulkWriteLimiter() {
         return bulkWriteLimiter;
     }

@@ -138,6 +138,14 @@ final class TieredMerger implements AutoCloseable {
                 return tree.sumBytes(1, tree.getLastLevel() - 1) == 0 ? Outcome.NOTHING_DUE : Outcome.FAILED;
             }
         }
+        LOG.debug(
+                "merging {} MiB of {} into level {}; MiB in each level: {}",
+                step.movedBytes() >> 20,
+                keyspace,
+                step.outputLevel(),
+                tree.levels().stream()
+                        .map(files -> TreeShape.sumBytes(files) >> 20)
+                        .toList());
         try (CompactionOptions compaction =
                 options.createCompactionOptions(step.outputLevel() == tree.getLastLevel())) {
             List<String> fileNames =

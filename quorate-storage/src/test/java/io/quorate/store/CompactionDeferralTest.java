@@ -31,7 +31,7 @@ class CompactionDeferralTest {
             rows = view.getKeyspace(fixture.getTable().primaryKey().keyspaceId());
         }
         deferral = new CompactionDeferral(fixture.getStore(), List.of(rows), List.of(rows));
-        deferral.updateKeyspaces(false);
+        deferral.updateKeyspaces(Long.MAX_VALUE);
         flushFiles(DEFERRED_FILE_COUNT);
     }
 
@@ -48,7 +48,7 @@ class CompactionDeferralTest {
         flushFiles(1);
         waitUntil("level 0 is compacted", () -> rows.countLevel0Files() == 0);
 
-        deferral.updateKeyspaces(false);
+        deferral.updateKeyspaces(Long.MAX_VALUE);
         flushFiles(DEFERRED_FILE_COUNT);
         assertThat(rows.countLevel0Files()).isEqualTo(DEFERRED_FILE_COUNT);
     }
@@ -59,7 +59,7 @@ class CompactionDeferralTest {
         if (isClosed) {
             deferral.close();
         }
-        deferral.updateKeyspaces(!isClosed);
+        deferral.updateKeyspaces(isClosed ? Long.MAX_VALUE : -1);
 
         waitUntil("level 0 is compacted", () -> rows.countLevel0Files() == 0);
     }
@@ -98,7 +98,7 @@ class CompactionDeferralTest {
     private void flushFiles(int fileCount) {
         for (int index = 0; index < fileCount; index++) {
             flushFile();
-            deferral.updateKeyspaces(false);
+            deferral.updateKeyspaces(Long.MAX_VALUE);
         }
     }
 

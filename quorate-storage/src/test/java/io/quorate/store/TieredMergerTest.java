@@ -122,17 +122,24 @@ class TieredMergerTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"10, false, true", "40, false, false", "40, true, false"})
-    void deferralKeepsTiersOnlyWithinTheirSpace(int changedPercent, boolean deletes, boolean expectsTier)
+    @CsvSource({
+        "20, false, false, true",
+        "20, false, true, false",
+        "10, false, true, true",
+        "40, false, false, false",
+        "40, true, false, false"
+    })
+    void deferralKeepsTiersOnlyWithinTheirSpace(
+            int changedPercent, boolean deletes, boolean isDiskAlmostFull, boolean expectsTier)
             throws RocksDBException {
         merger.close();
         try (CompactionDeferral deferral = new CompactionDeferral(fixture.getStore(), List.of(rows), List.of(rows))) {
-            deferral.updateKeyspaces(false);
+            deferral.updateKeyspaces(isDiskAlmostFull ? 0 : Long.MAX_VALUE);
             changeRows(2, ROW_COUNT * changedPercent / 100, deletes);
             flushFiles(LEVEL_0_FILE_COUNT, 2);
 
             for (int update = 0; update < 3; update++) {
-                deferral.updateKeyspaces(false);
+                deferral.updateKeyspaces(isDiskAlmostFull ? 0 : Long.MAX_VALUE);
                 waitForStep();
             }
 

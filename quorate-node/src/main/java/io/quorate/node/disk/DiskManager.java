@@ -134,6 +134,7 @@ public final class DiskManager implements AutoCloseable {
         driver.setFullPeers(policy.listFullPeers(status.membership(), nowMillis));
         consumers.installer().setAvailableBytes(decision.snapshotBytes());
         consumers.diskSpace().setAvailableBytes(decision.buildBytes());
+        store.setSpareBytes(usage.getTableBytesAbove(Threshold.RETENTION));
         consumers.diskSpace().setLogBaseIndex(status.baseIndex());
         for (Member peer : status.membership()
                 .withoutMember(driver.getReplica().getNodeId())
