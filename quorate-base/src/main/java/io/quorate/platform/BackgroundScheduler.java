@@ -29,6 +29,7 @@ public final class BackgroundScheduler {
     private static final int MIN_SPARE_INTERVAL_COUNT = 3;
 
     private static volatile boolean hasSpareTime;
+    private static volatile boolean isMachineBusy;
 
     /** False in a process without an instance, such as a node of the small profile. */
     private static volatile boolean isAdjusting;
@@ -37,6 +38,7 @@ public final class BackgroundScheduler {
     private final ThreadClassifier classifier = new ThreadClassifier(
             new ProcessThreads.Current(), Runtime.getRuntime().availableProcessors(), probePermission());
     private final @Nullable ThreadPlacement placement;
+    private final BusyDetector busyDetector = new BusyDetector();
     private long adjustmentNanos = System.nanoTime();
     private SpareTime lastSpareTime = SpareTime.UNKNOWN;
     private int spareIntervalCount;
@@ -101,6 +103,11 @@ public final class BackgroundScheduler {
         return hasSpareTime;
     }
 
+    /** Returns the state of the {@link BusyDetector}, which is false in a process without an instance. */
+    public static boolean isMachineBusy() {
+        return isMachineBusy;
+    }
+
     /** For a process in the idle class, which runs only in spare time. */
     public static void assumeSpareTime() {
         hasSpareTime = true;
@@ -162,6 +169,7 @@ public final class BackgroundScheduler {
         spareIntervalCount = spareTime.computeShareSince(lastSpareTime) < MIN_SPARE_SHARE
                 ? 0
                 : Math.min(spareIntervalCount + 1, MIN_SPARE_INTERVAL_COUNT);
+        isMachineBusy = busyDetector.recordInterval(lastSpareTime, spareTime);
         lastSpareTime = spareTime;
         return spareIntervalCount == MIN_SPARE_INTERVAL_COUNT;
     }

@@ -131,6 +131,10 @@ final class GroupState {
                 replicas,
                 computeSlowStartShares(),
                 Set.copyOf(reports.keySet()),
+                reports.values().stream()
+                        .filter(report -> report.state().isBusy())
+                        .map(report -> report.route().nodeId())
+                        .collect(Collectors.toUnmodifiableSet()),
                 committedIndex,
                 refusal != null && generation.problem() != null ? generation.problem() : refusal,
                 new CompletableFuture<>());

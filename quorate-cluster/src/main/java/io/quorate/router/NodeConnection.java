@@ -54,6 +54,7 @@ final class NodeConnection extends SimpleChannelInboundHandler<ByteBuf> implemen
     private final Consumer<NodeConnection> evictionAction;
 
     private final Multiplexer multiplexer;
+    private final FlushInterval flushInterval = new FlushInterval(System.nanoTime());
     private final PacketAssembler assembler =
             new PacketAssembler(size -> PacketAssembler.checkLimit(size, MAX_LOGIN_PACKET_BYTES));
     private @Nullable Channel channel;
@@ -76,6 +77,22 @@ final class NodeConnection extends SimpleChannelInboundHandler<ByteBuf> implemen
             connectToNode();
         }
         return multiplexer.openStream(handler);
+    }
+
+    /**
+     * Call it before each request. A primary sends its responses at once, because commits group them anyway, and because
+     * a transaction holds its locks meanwhile.
+     */
+    void updateFlushInterval(boolean isNodeBusy, boolean isPrimary, long nowNanos) {
+        int allowedNanos = flushInterval.computeNanos(nowNanos);
+        int intervalNanos = isNodeBusy ? allowedNanos : 0;
+        multiplexer.setFlushIntervals(
+                isPrimary ? Math.min(intervalNanos, FlushInterval.MAX_NANOS / 2) : intervalNanos,
+                isPrimary ? 0 : intervalNanos);
+    }
+
+    void recordResponse(long latencyNanos) {
+        flushInterval.recordResponse(latencyNanos);
     }
 
     boolean isClosed() {

@@ -45,6 +45,7 @@ final class NodeStream extends SimpleChannelInboundHandler<ByteBuf> {
     private final NodeConnection connection;
     private final Channel channel;
     private final Future<?> firstReplyTimeout;
+    private long requestNanos;
     private boolean replied;
     private int pauseCount;
     private boolean closed;
@@ -78,6 +79,22 @@ final class NodeStream extends SimpleChannelInboundHandler<ByteBuf> {
 
     void sendMessage(RelayMessage message) {
         var _ = channel.writeAndFlush(Unpooled.wrappedBuffer(RelayCodec.encodeMessage(message)), channel.voidPromise());
+    }
+
+    /** A request to a busy node can wait for others, unless {@code isUrgent}. */
+    void sendRequest(RelayMessage.Request request, boolean isNodeBusy, boolean isUrgent) {
+        requestNanos = System.nanoTime();
+        connection.updateFlushInterval(isNodeBusy, route.isPrimary(), requestNanos);
+        sendMessage(request);
+        if (isNodeBusy && isUrgent) {
+            Multiplexer.flushConnection(channel);
+        }
+    }
+
+    /** Call it with the response to the last request. Returns the time since that request. */
+    long recordResponse(long nowNanos) {
+        connection.recordResponse(nowNanos - requestNanos);
+        return nowNanos - requestNanos;
     }
 
     /** Stops the node from sending more than one flow-control window until {@code future} is done. */

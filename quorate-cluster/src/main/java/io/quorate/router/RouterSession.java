@@ -81,7 +81,6 @@ final class RouterSession implements CommandHandler, NodeStream.Listener {
     private int generation;
     private long lastSequence;
     private long idleSinceNanos;
-    private long readStartNanos;
 
     /** Whether {@code node} was chosen for a KILL, and may not have applied all that the session has seen. */
     private boolean attachedForKill;
@@ -380,8 +379,11 @@ final class RouterSession implements CommandHandler, NodeStream.Listener {
         }
         nodeIsNew = false;
         holdDeadline = null;
-        readStartNanos = isWritable() ? 0 : System.nanoTime();
-        requireNonNull(node).sendMessage(attempt);
+        NodeStream stream = requireNonNull(node);
+        stream.sendRequest(
+                attempt,
+                group.getTable().busyNodeIds().contains(stream.getRoute().nodeId()),
+                isWritable() && state.isInTransaction());
     }
 
     private void handleResponsePart(PendingRequest pending, NodeStream stream, RelayMessage.ResponsePart part) {
@@ -400,8 +402,9 @@ final class RouterSession implements CommandHandler, NodeStream.Listener {
         state.applyUpdate(response.update());
         releasePrimaryReadPermit();
         idleSinceNanos = System.nanoTime();
+        long latencyNanos = requireNonNull(node).recordResponse(idleSinceNanos);
         if (!isWritable()) {
-            group.recordRead(requireNonNull(node).getRoute().nodeId(), idleSinceNanos - readStartNanos);
+            group.recordRead(node.getRoute().nodeId(), latencyNanos);
         }
         byte[] packets = answered.prependBufferedParts(response.packets());
         answered.discardBufferedParts();

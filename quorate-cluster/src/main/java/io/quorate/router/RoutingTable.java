@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param groupId the generation that the nodes hold, or null if that is unknown
  * @param replicas the reachable replicas within the lag bound
  * @param sessionShares the fraction of its sessions that each recently returned or congested node takes, by node id
+ * @param busyNodeIds the nodes whose processors are mostly in use
  * @param committedIndex a log index that is known to be committed
  * @param refusal why writes are refused without being held, or null
  * @param superseded completes when the next table is published
@@ -24,13 +25,15 @@ record RoutingTable(
         List<Route> replicas,
         Map<String, Double> sessionShares,
         Set<String> reachableNodeIds,
+        Set<String> busyNodeIds,
         long committedIndex,
         @Nullable String refusal,
         CompletableFuture<@Nullable Void> superseded) {
     private static final Double FULL_SHARE = 1.0;
 
     static RoutingTable createEmpty() {
-        return new RoutingTable(null, null, List.of(), Map.of(), Set.of(), 0, null, new CompletableFuture<>());
+        return new RoutingTable(
+                null, null, List.of(), Map.of(), Set.of(), Set.of(), 0, null, new CompletableFuture<>());
     }
 
     /** Returns this table with each share multiplied by the node's value in {@code factors}. */
@@ -38,7 +41,15 @@ record RoutingTable(
         Map<String, Double> shares = new HashMap<>(sessionShares);
         factors.forEach((nodeId, factor) -> shares.merge(nodeId, factor, (first, second) -> first * second));
         return new RoutingTable(
-                groupId, primary, replicas, Map.copyOf(shares), reachableNodeIds, committedIndex, refusal, superseded);
+                groupId,
+                primary,
+                replicas,
+                Map.copyOf(shares),
+                reachableNodeIds,
+                busyNodeIds,
+                committedIndex,
+                refusal,
+                superseded);
     }
 
     /** Returns the primary, unless there is none or it is in {@code failedRoutes}. */

@@ -133,14 +133,15 @@ class DecoderFuzzTest {
         var group = new RelayMessage.GroupIdentity("g1", "00000000000000a1");
         List<byte[]> payloads = Stream.of(
                         new RelayMessage.Watch(),
-                        new RelayMessage.NodeState(4, true, 900, 12, Map.of("n1", "descriptor"), null),
+                        new RelayMessage.NodeState(4, true, 900, 12, Map.of("n1", "descriptor"), null, false),
                         new RelayMessage.NodeState(
                                 4,
                                 true,
                                 900,
                                 12,
                                 Map.of(),
-                                new RelayMessage.NodeIdentity(group, 4, "2-00000000000000a1")),
+                                new RelayMessage.NodeIdentity(group, 4, "2-00000000000000a1"),
+                                true),
                         new RelayMessage.Attach(
                                 -5, 2, 4, new Login(9, "user", "host", "shop", 1, 255), proof, state, 0, group),
                         new RelayMessage.Attach(-5, 2, 4, new Login(9, "user", "host", "shop", 1, 255), proof, state),

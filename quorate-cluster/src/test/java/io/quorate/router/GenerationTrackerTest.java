@@ -48,7 +48,7 @@ class GenerationTrackerTest {
 
     @Test
     void keepsGenerationDuringUpgrade() {
-        NodeState previousRelease = new NodeState(3, true, 0, 0, MEMBERS, null);
+        NodeState previousRelease = new NodeState(3, true, 0, 0, MEMBERS, null, false);
         assertThat(sendState("n1", previousRelease)).isTrue();
 
         assertThat(tracker.recordState("n2", createPrimaryState("g1", FIRST_ID, 4, null)))
@@ -62,10 +62,10 @@ class GenerationTrackerTest {
     void followsMemberOfPreviousReleaseThatJoinsAfterUpgradedNodeHasStopped() {
         sendState("n2", createPrimaryState("g1", FIRST_ID, 4, null));
         Map<String, String> laterMembers = Map.of("n1", "", "n3", "", "n4", "");
-        NodeState addedPrimary = new NodeState(6, true, 0, 0, laterMembers, null);
+        NodeState addedPrimary = new NodeState(6, true, 0, 0, laterMembers, null, false);
         assertThat(sendState("n4", addedPrimary)).as("before a member lists it").isFalse();
 
-        sendState("n1", new NodeState(0, true, 0, 0, laterMembers, null));
+        sendState("n1", new NodeState(0, true, 0, 0, laterMembers, null, false));
 
         assertThat(sendState("n4", addedPrimary)).isTrue();
     }
@@ -74,9 +74,9 @@ class GenerationTrackerTest {
     void ignoresReplacedNodesOfPreviousRelease() {
         sendState("n2", createPrimaryState("g1", SECOND_ID, RECOVERED_EPOCH, "1-" + SECOND_ID));
 
-        assertThat(sendState("n1", new NodeState(3, true, 900, 0, MEMBERS, null)))
+        assertThat(sendState("n1", new NodeState(3, true, 900, 0, MEMBERS, null, false)))
                 .isFalse();
-        assertThat(sendState("n3", new NodeState(0, false, 900, 0, MEMBERS, null)))
+        assertThat(sendState("n3", new NodeState(0, false, 900, 0, MEMBERS, null, false)))
                 .isFalse();
     }
 
@@ -92,6 +92,7 @@ class GenerationTrackerTest {
                 0,
                 0,
                 MEMBERS,
-                new NodeIdentity(new GroupIdentity(group, groupId), epoch, namedGeneration));
+                new NodeIdentity(new GroupIdentity(group, groupId), epoch, namedGeneration),
+                false);
     }
 }

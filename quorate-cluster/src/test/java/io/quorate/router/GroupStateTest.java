@@ -23,7 +23,7 @@ class GroupStateTest {
     /** The first letter of {@code nodeId} is its zone. */
     private Route sendReport(String nodeId, long epoch, long appliedIndex) {
         Route route = new Route(nodeId, nodeId.substring(0, 1), InetSocketAddress.createUnresolved(nodeId, 1), epoch);
-        state.recordReport(route, new RelayMessage.NodeState(epoch, true, appliedIndex, 0, Map.of(), null));
+        state.recordReport(route, new RelayMessage.NodeState(epoch, true, appliedIndex, 0, Map.of(), null, false));
         return route;
     }
 

@@ -29,7 +29,7 @@ class ReadBalancerTest {
     private void runTicks(int tickCount) {
         for (int tick = 0; tick < tickCount; tick++) {
             RoutingTable table = new RoutingTable(
-                            null, null, REPLICAS, Map.of(), Set.of(), 0, null, new CompletableFuture<>())
+                            null, null, REPLICAS, Map.of(), Set.of(), Set.of(), 0, null, new CompletableFuture<>())
                     .withReducedShares(balancer.getShares());
             for (int session = 0; session < sessionCount; session++) {
                 String nodeId = table.selectReadRoute(session, "c", Set.of()).nodeId();

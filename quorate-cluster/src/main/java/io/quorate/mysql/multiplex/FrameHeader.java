@@ -18,7 +18,9 @@ record FrameHeader(int streamId, Type type, int value) {
         /** Lets the recipient send as many more bytes as the value says. */
         CREDIT(2),
         /** Ends a stream in both directions. */
-        CLOSE(3);
+        CLOSE(3),
+        /** Sets the flush interval of the recipient's end of the connection, in nanoseconds. It belongs to no stream. */
+        FLUSH_INTERVAL(4);
 
         private static final List<Type> BY_CODE = List.of(values());
 

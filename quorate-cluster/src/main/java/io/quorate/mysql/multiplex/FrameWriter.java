@@ -4,11 +4,12 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Collects the frames that one iteration of the event loop produces, and sends them with one system call. It never
- * waits for further frames. Confined to the connection's event loop.
+ * Collects the frames that one iteration of the event loop produces, or those of one flush interval, and sends them with
+ * one system call. Confined to the connection's event loop.
  */
 final class FrameWriter {
     static final int MAX_BATCH_BYTES = 64 << 10;
@@ -19,6 +20,7 @@ final class FrameWriter {
     private final Runnable flushTask = this::flushFrames;
     private @Nullable Channel connection;
     private @Nullable ByteBuf batch;
+    private int flushIntervalNanos;
     private boolean closed;
 
     FrameWriter(EventLoop eventLoop) {
@@ -28,6 +30,16 @@ final class FrameWriter {
     /** Sends the frames written so far, and all later ones, to {@code newConnection}. */
     void setConnection(Channel newConnection) {
         connection = newConnection;
+        flushFrames();
+    }
+
+    int getFlushIntervalNanos() {
+        return flushIntervalNanos;
+    }
+
+    /** Makes frames wait until the clock reaches a multiple of {@code intervalNanos}, or not at all if that is 0. */
+    void setFlushInterval(int intervalNanos) {
+        flushIntervalNanos = intervalNanos;
         flushFrames();
     }
 
@@ -70,7 +82,12 @@ final class FrameWriter {
     private ByteBuf getBatch() {
         if (batch == null) {
             batch = ByteBufAllocator.DEFAULT.ioBuffer(INITIAL_BATCH_BYTES);
-            eventLoop.execute(flushTask);
+            if (flushIntervalNanos == 0) {
+                eventLoop.execute(flushTask);
+            } else {
+                int delayNanos = flushIntervalNanos - Math.floorMod(System.nanoTime(), flushIntervalNanos);
+                var _ = eventLoop.schedule(flushTask, delayNanos, TimeUnit.NANOSECONDS);
+            }
         }
         return batch;
     }

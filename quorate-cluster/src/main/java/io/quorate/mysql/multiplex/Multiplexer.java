@@ -43,6 +43,7 @@ public final class Multiplexer extends SimpleChannelInboundHandler<ByteBuf> {
     /** The streams that wait for the connection to become writable, in the order in which they continue. */
     private final SequencedSet<StreamChannel> blockedStreams = new LinkedHashSet<>();
 
+    private int remoteFlushIntervalNanos;
     private int lastStreamId;
     private long headerBits;
     private int headerByteCount;
@@ -74,6 +75,20 @@ public final class Multiplexer extends SimpleChannelInboundHandler<ByteBuf> {
         ((StreamChannel) stream).raiseWindow(byteCount);
     }
 
+    /**
+     * Makes this end and the other collect their frames for the given times, which are below 16 ms. Only an end that knows
+     * {@link FrameHeader.Type#FLUSH_INTERVAL} may be given a time other than 0.
+     */
+    public void setFlushIntervals(int localNanos, int remoteNanos) {
+        if (remoteNanos != remoteFlushIntervalNanos) {
+            remoteFlushIntervalNanos = remoteNanos;
+            writer.writeHeader(new FrameHeader(0, FrameHeader.Type.FLUSH_INTERVAL, remoteNanos));
+        }
+        if (localNanos != writer.getFlushIntervalNanos()) {
+            writer.setFlushInterval(localNanos);
+        }
+    }
+
     /** Reports {@code cause} to every stream and closes it. The caller closes the connection. */
     public void failStreams(Throwable cause) {
         writer.close();
@@ -100,7 +115,9 @@ public final class Multiplexer extends SimpleChannelInboundHandler<ByteBuf> {
             }
         }
         // Responses need not wait until the event loop has served its other connections.
-        writer.flushFrames();
+        if (writer.getFlushIntervalNanos() == 0) {
+            writer.flushFrames();
+        }
     }
 
     @Override
@@ -167,6 +184,7 @@ public final class Multiplexer extends SimpleChannelInboundHandler<ByteBuf> {
             }
             case CREDIT -> findStream(header.streamId()).ifPresent(stream -> stream.addSendCredit(header.value()));
             case CLOSE -> findStream(header.streamId()).ifPresent(StreamChannel::handleRemoteClose);
+            case FLUSH_INTERVAL -> writer.setFlushInterval(header.value());
         }
     }
 

@@ -100,7 +100,8 @@ public final class RelayCodec {
                             readMap(in, in::readString, in::readString),
                             in.hasRemaining()
                                     ? new NodeIdentity(readGroup(in), in.readVarLong(), readOptionalString(in))
-                                    : null);
+                                    : null,
+                            in.hasRemaining() && in.readBoolean());
                 case ATTACH, IDLE_ATTACH -> readAttach(in);
                 case ATTACHED -> new Attached(in.readString(), readSessionState(in));
                 case DETACH -> new Detach();
@@ -148,6 +149,7 @@ public final class RelayCodec {
             writeGroup(identity.group(), out);
             out.writeVarLong(identity.epoch());
             out.writeString(Objects.requireNonNullElse(identity.namedGeneration(), ""));
+            out.writeBoolean(state.isBusy());
         }
     }
 

@@ -29,6 +29,7 @@ public sealed interface RelayMessage {
      * @param writableEpoch the epoch in which the node accepts writes, or 0
      * @param members the descriptor of each member of the group, by node id
      * @param identity null from a node of release 0.2.0
+     * @param isBusy whether the node asks routers to send its requests in batches; never set without {@code identity}
      */
     record NodeState(
             long writableEpoch,
@@ -36,7 +37,8 @@ public sealed interface RelayMessage {
             long appliedIndex,
             long applyLagMillis,
             Map<String, String> members,
-            @Nullable NodeIdentity identity)
+            @Nullable NodeIdentity identity,
+            boolean isBusy)
             implements RelayMessage {
         public static final Duration INTERVAL = Duration.ofMillis(100);
     }

@@ -18,6 +18,7 @@ import java.nio.channels.ClosedChannelException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -84,6 +85,31 @@ class MultiplexerTest {
         pausedReceiver.stream.config().setAutoRead(true);
         exchangeFrames();
         assertThat(pausedReceiver.input.toByteArray()).isEqualTo(data);
+    }
+
+    @Test
+    void holdsFramesAtBothEndsUntilTheFlushIntervalEnds() {
+        router.freezeTime();
+        node.freezeTime();
+        Channel sender = openAndWrite(new byte[0]).channel();
+        multiplexer.setFlushIntervals(1000, 2000);
+        exchangeFrames();
+        Receiver receiver = acceptedStreams.getFirst();
+        Receiver replies = new Receiver(sender);
+        sender.pipeline().addFirst(replies);
+
+        var _ = sender.writeAndFlush(Unpooled.wrappedBuffer(createBytes(3)));
+        var _ = receiver.stream.writeAndFlush(Unpooled.wrappedBuffer(createBytes(5)));
+        exchangeFrames();
+        assertThat(List.of(receiver.input.size(), replies.input.size())).containsExactly(0, 0);
+
+        router.advanceTimeBy(1000, TimeUnit.NANOSECONDS);
+        exchangeFrames();
+        assertThat(List.of(receiver.input.size(), replies.input.size())).containsExactly(3, 0);
+
+        multiplexer.setFlushIntervals(0, 0);
+        exchangeFrames();
+        assertThat(replies.input.size()).isEqualTo(5);
     }
 
     @Test

@@ -4,6 +4,7 @@ import io.quorate.mysql.relay.RelayCodec;
 import io.quorate.mysql.relay.RelayMessage;
 import io.quorate.mysql.server.ClientConnection;
 import io.quorate.node.replica.Replica;
+import io.quorate.platform.BackgroundScheduler;
 import io.quorate.replication.Member;
 import java.util.Map;
 import java.util.Set;
@@ -65,6 +66,7 @@ final class NodeStatePublisher {
                 backend.store().getServedIndex(),
                 replica.getApplyLag().toMillis(),
                 members,
-                backend.identity().get())));
+                backend.identity().get(),
+                BackgroundScheduler.isMachineBusy())));
     }
 }
