@@ -45,6 +45,7 @@ class StatementWaitTest extends EngineTestBase {
                 "READ COMMITTED; UPDATE carts SET total = 1 WHERE " + IS_EMPTY + "; ok 4; 7",
                 "READ COMMITTED; UPDATE carts SET total = 1 WHERE id NOT IN (SELECT cart_id + 0 FROM items); ok 4; 7",
                 "READ COMMITTED; DELETE FROM carts WHERE id NOT IN (SELECT cart_id + 0 FROM items); ok 4; 7",
+                "READ COMMITTED; DELETE FROM carts WHERE SLEEP(0) = 0 AND id NOT IN (SELECT cart_id + 0 FROM items); ok 4; 7",
                 "READ COMMITTED; INSERT INTO carts VALUES (3, 0) ON DUPLICATE KEY UPDATE total = " + SUM + "; ok 2; 10",
                 "READ COMMITTED; DELETE carts FROM carts LEFT JOIN (SELECT cart_id FROM items GROUP BY cart_id) used"
                         + " ON cart_id = id WHERE cart_id IS NULL; ok 4; 7",

@@ -135,11 +135,9 @@ final class ReadValidator {
         hasMissedWrite = true;
     }
 
-    /** Returns false for a statement that cannot restart, and so has to use its cached reads. */
+    /** A statement that cannot restart rechecks its rows instead, like a last attempt. */
     boolean hasOutdatedCache(Execution execution) {
-        return !execution.effects.isIrreversible()
-                && watchesByTableId != null
-                && watchesByTableId.values().stream().anyMatch(WriteWatch::hasWrites);
+        return watchesByTableId != null && watchesByTableId.values().stream().anyMatch(WriteWatch::hasWrites);
     }
 
     private void recordRead() {
