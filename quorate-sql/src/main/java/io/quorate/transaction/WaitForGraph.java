@@ -30,13 +30,17 @@ final class WaitForGraph {
 
     private final Map<LockOwner, Wait> waits = new HashMap<>();
 
+    /** The waits that another request has ended to break a cycle, until their threads notice it. */
+    private final Set<Wait> victims = new HashSet<>();
+
     /**
-     * Blocks until the signal of {@code wait} completes. Throws error 1213 if the wait closes a cycle, and 1205 after
+     * Blocks until the signal of {@code wait} completes. Throws error 1213 if the wait is the victim of a cycle, and 1205 after
      * {@code timeoutNanos}. {@code epochCheck} runs once {@link #wakeAllWaiters} can find the wait.
      */
     void awaitSignal(Wait wait, Runnable epochCheck, ExecutionControl control, long timeoutNanos) {
         control.requireWorker();
         addWait(wait);
+        boolean isVictim;
         try {
             epochCheck.run();
             if (timeoutNanos <= 0 || !control.awaitCompletion(wait.signal(), timeoutNanos)) {
@@ -44,7 +48,10 @@ final class WaitForGraph {
                         ErrorCode.LOCK_WAIT_TIMEOUT, "Lock wait timeout exceeded; try restarting transaction");
             }
         } finally {
-            removeWait(wait);
+            isVictim = removeWait(wait);
+        }
+        if (isVictim) {
+            throw createDeadlockError(wait);
         }
     }
 
@@ -70,12 +77,18 @@ final class WaitForGraph {
 
     /** Only a new wait can close a cycle, because a session that acquires a lock is not waiting. */
     synchronized boolean closesCycle(Wait added) {
+        return findCycleEnd(added) != null;
+    }
+
+    /** Returns a wait that {@code added} depends on and whose blocker is the waiter of {@code added}, or null. */
+    private @Nullable Wait findCycleEnd(Wait added) {
         Set<LockOwner> visited = new HashSet<>();
         Deque<Wait> frontier = new ArrayDeque<>(List.of(added));
         while (!frontier.isEmpty()) {
-            for (LockOwner blocker : frontier.pop().blockers().get()) {
+            Wait current = frontier.pop();
+            for (LockOwner blocker : current.blockers().get()) {
                 if (blocker.equals(added.waiter())) {
-                    return true;
+                    return current;
                 }
                 Wait wait = waits.get(blocker);
                 if (wait != null && visited.add(blocker)) {
@@ -83,17 +96,30 @@ final class WaitForGraph {
                 }
             }
         }
-        return false;
+        return null;
     }
 
+    /** The request that closes a cycle is its victim, unless its statement has lost so often that it might never end. */
     private synchronized void addWait(Wait wait) {
-        if (closesCycle(wait)) {
-            throw new DeadlockException();
+        for (Wait other = findCycleEnd(wait); other != null; other = findCycleEnd(wait)) {
+            if (!wait.waiter().hasPriorityOver(other.waiter()) || other.signal().isDone()) {
+                throw createDeadlockError(wait);
+            }
+            waits.remove(other.waiter());
+            victims.add(other);
+            other.signal().complete(true);
         }
         waits.put(wait.waiter(), wait);
     }
 
-    private synchronized void removeWait(Wait wait) {
+    /** Returns whether the wait has become a victim. */
+    private synchronized boolean removeWait(Wait wait) {
         waits.remove(wait.waiter());
+        return !victims.isEmpty() && victims.remove(wait);
+    }
+
+    private static DeadlockException createDeadlockError(Wait victim) {
+        victim.waiter().recordDeadlock();
+        return new DeadlockException();
     }
 }

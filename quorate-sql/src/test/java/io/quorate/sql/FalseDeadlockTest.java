@@ -122,6 +122,32 @@ class FalseDeadlockTest extends EngineTestBase {
         assertThat(getSummary(update)).isEqualTo("ok 3");
     }
 
+    @Test
+    void failsOtherTransactionOnceAutocommitStatementHasLostManyDeadlocks() {
+        first.executeAll("INSERT INTO t (id, n) VALUES (3, 0)", "BEGIN", "SELECT n FROM t WHERE id = 2 FOR UPDATE");
+        third.executeAll("SET innodb_lock_wait_timeout = 3600");
+        var update = third.startStatement("UPDATE t SET n = n + 1 WHERE id IN (1, 2, 3)");
+
+        String reply = "0";
+        for (int round = 0; round < 60; round++) {
+            waitForState(3, "Waiting for row lock; blocked by 1");
+            second.executeAll("BEGIN", "UPDATE t SET n = n + 100 WHERE id = 3");
+            var read = second.startStatement("SELECT n FROM t WHERE id = 1 FOR UPDATE");
+            waitForState(2, "Waiting for row lock; blocked by 3");
+            first.executeAll("COMMIT");
+            reply = getSummary(read);
+            if (!reply.equals("0")) {
+                break;
+            }
+            first.executeAll("BEGIN", "SELECT n FROM t WHERE id = 2 FOR UPDATE");
+            second.executeAll("ROLLBACK");
+        }
+
+        assertThat(reply).isEqualTo("error 1213");
+        assertThat(getSummary(update)).isEqualTo("ok 3");
+        assertThat(second.execute("SELECT n FROM t ORDER BY id")).isEqualTo("1; 1; 1");
+    }
+
     private void createChildTable() {
         engine.raiseGroupVersion();
         first.executeAll(

@@ -126,6 +126,7 @@ final class SqlSession implements Session {
 
     /** Called on the event loop directly before the terminal call of the statement. */
     void finishStatement() {
+        transactions.lockOwner.resetDeadlockCount();
         observeEpoch();
         runner = null;
         if (closed) {
