@@ -7,10 +7,14 @@ derived table, and after a subquery of another table or a derived table in `WHER
 
 **Cause.** `UpdatePlan` deferred its writes as soon as any subquery had run.
 
-**Fix.** Each subquery with a derived table records its run in a slot. `WriteDeferral` defers the writes once all derived tables of the target are open, or once a `WITH` query with another reference is.
+**Fix.** Each subquery with a derived table records its run in a slot. `WriteDeferral` defers the writes once all derived tables of the target are open.
 
 **Tests.** The statements on `s` in `derived-values.sql`.
 
-**Open.** Writes are either deferred or not, so a statement cannot keep the old state for one table and show a newer one to another. A derived table that is first needed between two references to a `WITH` query
-shows the old rows (`OpenSqlDifferenceTest.showsChangesToDerivedTableBetweenReferencesToWithQuery`, an expected failure). By reading, the reverse holds for a derived table whose subquery has run without
-reading it while another is not yet open. Materializing each at its opening would be exact, but holds in memory what is now streamed; it was not tried.
+**Second fix.** Writes are either deferred or not, so a statement could not keep the old state for one table and show a newer one to another. A derived table that was first needed between two references to a `WITH` query
+showed the old rows, and one whose subquery had run without reading it showed newer ones: 181 of 600 random statements with several such tables differed from MySQL. Now the writes are deferred only once all are open.
+Until then, an open table that can still read is materialized before the next write. None of 1,200 statements differed.
+
+**Cost.** Only such a statement holds those rows in memory, once for each reference to a `WITH` query.
+
+The expected failure `showsChangesToDerivedTableBetweenReferencesToWithQuery` is now a case of `derived-values.sql`.

@@ -274,3 +274,21 @@ UPDATE s SET p = (SELECT SUM(p) FROM (SELECT * FROM s WHERE id < 3 UNION ALL SEL
 --> ok 3
 SELECT p FROM s
 --> (20; 60; 90) [INT]
+REPLACE INTO s VALUES (1, 10), (2, 20), (3, 30)
+--> ok 6
+WITH o AS (SELECT * FROM s) UPDATE s SET p = CASE id WHEN 1 THEN (SELECT SUM(p) FROM o) WHEN 2 THEN (SELECT SUM(p) FROM (SELECT * FROM s) b) ELSE (SELECT SUM(p) FROM o) END
+--> ok 3
+SELECT p FROM s
+--> (60; 110; 60) [INT]
+REPLACE INTO s VALUES (1, 10), (2, 20), (3, 30)
+--> ok 6
+WITH o AS (SELECT * FROM s) UPDATE s SET p = (SELECT SUM(p) FROM o WHERE o.id <= s.id) + (SELECT SUM(p) FROM (SELECT * FROM s i WHERE i.id <= s.id) b) WHERE id + 0 IN (SELECT id FROM o) OR id = 9
+--> ok 3
+SELECT p FROM s
+--> (20; 70; 180) [INT]
+REPLACE INTO s VALUES (1, 10), (2, 20), (3, 30)
+--> ok 6
+UPDATE s SET p = IF(id < 3, 1 + (SELECT COALESCE(SUM(p), 0) FROM (SELECT * FROM s) a WHERE s.id > 1), (SELECT SUM(p) FROM (SELECT * FROM s) b))
+--> ok 3
+SELECT p FROM s
+--> (1; 61; 92) [INT]

@@ -67,19 +67,6 @@ class OpenSqlDifferenceTest extends EngineTestBase {
                 "bug-json-integer-loses-signedness", () -> assertThat(reply).isEqualTo(expectedTypeName));
     }
 
-    @Test
-    void showsChangesToDerivedTableBetweenReferencesToWithQuery() {
-        first.executeAll(
-                "CREATE TABLE s (id INT PRIMARY KEY, p INT)", "INSERT INTO s VALUES (1, 10), (2, 20), (3, 30)", """
-                WITH o AS (SELECT * FROM s) UPDATE s SET p = CASE id WHEN 1 THEN (SELECT SUM(p) FROM o)
-                WHEN 2 THEN (SELECT SUM(p) FROM (SELECT * FROM s) b) ELSE (SELECT SUM(p) FROM o) END""");
-        String reply = first.execute("SELECT p FROM s");
-
-        ExpectedFailure.assertStillFails(
-                "bug-derived-tables-of-update-share-one-state",
-                () -> assertThat(reply).isEqualTo("60; 110; 60"));
-    }
-
     private void assertKnownDifference(String statement, String expectedReply) {
         assertDifferentReply(first.execute(statement), expectedReply);
     }

@@ -6,6 +6,7 @@ package io.quorate.sql.plan;
  * @param queryName the name of the WITH query, or empty
  * @param isMaterialized whether MySQL never merges it into the enclosing query
  * @param runSlot the slot in which the innermost enclosing subquery stores its outer row when it runs, or -1 outside one
+ * @param table its node in the plan
  */
 public record DerivedRead(
         int firstUseIndex,
@@ -13,8 +14,9 @@ public record DerivedRead(
         String queryName,
         boolean isMaterialized,
         boolean isCorrelated,
-        int runSlot) {
+        int runSlot,
+        PlanNode.DerivedTable table) {
     DerivedRead withRunSlot(int slot) {
-        return new DerivedRead(firstUseIndex, endUseIndex, queryName, isMaterialized, isCorrelated, slot);
+        return new DerivedRead(firstUseIndex, endUseIndex, queryName, isMaterialized, isCorrelated, slot, table);
     }
 }

@@ -4,11 +4,13 @@ import io.quorate.language.expression.Binding;
 import io.quorate.language.expression.Evaluator;
 import io.quorate.language.expression.Expression;
 import io.quorate.language.expression.SortKeys;
+import io.quorate.language.runtime.MemoryAccount;
 import io.quorate.schema.ColumnType;
 import io.quorate.schema.TypeKind;
 import io.quorate.schema.value.Binary;
 import io.quorate.schema.value.Text;
 import io.quorate.sql.access.ConstantCondition;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
@@ -64,8 +66,38 @@ public sealed interface PlanNode extends RowSource
      * @param locksAllRows whether {@code input} runs to its end, for its locks, even if the consumer needs no more rows
      */
     record DerivedTable(PlanNode input, String alias, boolean locksAllRows) implements PlanNode {
+        private static final class State {
+            private @Nullable List<@Nullable Object[]> rows;
+            private boolean hasRun;
+        }
+
+        public boolean hasRun(ExecutionContext context) {
+            return context.getNodeState(this, State.class, State::new).hasRun;
+        }
+
+        /** Makes every later run of the execution produce the present rows. {@code input} must not be correlated. */
+        public void materializeRows(ExecutionContext context) {
+            State state = context.getNodeState(this, State.class, State::new);
+            if (state.rows == null) {
+                List<@Nullable Object[]> rows = new ArrayList<>();
+                produceRows(context, row -> {
+                    context.getStatementMemory().addAttemptBytes(MemoryAccount.estimateRowBytes(row));
+                    return rows.add(row);
+                });
+                state.rows = rows;
+            }
+        }
+
         @Override
         public boolean produceRows(ExecutionContext context, Predicate<@Nullable Object[]> consumer) {
+            State state = context.getNodeState(this, State.class, State::new);
+            state.hasRun = true;
+            if (state.rows != null) {
+                return state.rows.stream().allMatch(row -> {
+                    context.recordWork(1);
+                    return consumer.test(row);
+                });
+            }
             context.recordCachedRead(input);
             if (!locksAllRows) {
                 return input.produceRows(context, consumer);

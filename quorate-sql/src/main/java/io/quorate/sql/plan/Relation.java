@@ -58,9 +58,6 @@ sealed interface Relation {
         boolean isCorrelated =
                 !planning.references().retainOuterReferences(mark, outerScope).isEmpty();
         boolean isMaterialized = !derived.alias().isEmpty() && (!isMerged || selectsFromUnion(derived));
-        if (!derived.alias().isEmpty()) {
-            planning.tables().markDerived(firstUseIndex, derived.queryName(), isMaterialized, isCorrelated);
-        }
         if (isCorrelated && derived.kind() == TableSource.DerivedKind.COMMON) {
             throw SqlException.unsupported("a WITH query that reads a column of an outer query");
         }
@@ -107,10 +104,12 @@ sealed interface Relation {
                     PlanNode.Append.of(sources.subList(0, distinctCount)), types, isCompared, planning.binding()));
         }
         boolean locksAllRows = isMaterialized && planning.tables().hasLockingUse(firstUseIndex);
-        return new Computed(
-                entries,
-                new PlanNode.DerivedTable(PlanNode.Append.of(parts), derived.alias(), locksAllRows),
-                isCorrelated);
+        PlanNode.DerivedTable table =
+                new PlanNode.DerivedTable(PlanNode.Append.of(parts), derived.alias(), locksAllRows);
+        if (!derived.alias().isEmpty()) {
+            planning.tables().markDerived(firstUseIndex, derived.queryName(), isMaterialized, isCorrelated, table);
+        }
+        return new Computed(entries, table, isCorrelated);
     }
 
     private static boolean selectsFromUnion(TableSource.Derived derived) {

@@ -81,13 +81,24 @@ public final class TableUses {
     }
 
     /** Records that the uses from {@code firstIndex} on belong to a derived table. */
-    void markDerived(int firstIndex, String queryName, boolean isMaterialized, boolean isCorrelated) {
+    void markDerived(
+            int firstIndex,
+            String queryName,
+            boolean isMaterialized,
+            boolean isCorrelated,
+            PlanNode.DerivedTable table) {
         usesInDerivedTables.set(firstIndex, uses.size());
         // A nested table is computed with this one, unless other references can share it.
         derivedReads.removeIf(nested ->
                 nested.firstUseIndex() >= firstIndex && (nested.queryName().isEmpty() || !nested.isMaterialized()));
         derivedReads.add(new DerivedRead(
-                firstIndex, uses.size(), queryName, isMaterialized, isCorrelated, Evaluator.ColumnValue.NO_SLOT));
+                firstIndex,
+                uses.size(),
+                queryName,
+                isMaterialized,
+                isCorrelated,
+                Evaluator.ColumnValue.NO_SLOT,
+                table));
     }
 
     /**

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * Decides from which row on an UPDATE defers its writes, so that derived tables of its target do not see them.
  *
  * <p>MySQL materializes each derived table when its subquery first runs, and a WITH query once for all references. Here
- * they can read later, so the writes are deferred once all are open, or once a WITH query with another reference is.
+ * they can read later, so the writes are deferred once all are open. Until then, the open ones that can still read are materialized.
  */
 final class WriteDeferral {
     /** Remains in the slot of a subquery until that runs. */
@@ -21,7 +21,7 @@ final class WriteDeferral {
     private final List<DerivedRead> assignmentReads;
 
     /** The references to each WITH query that has several, of which one is in an assignment. */
-    private final List<DerivedRead> sharedReads;
+    private final List<List<DerivedRead>> sharedReads;
 
     /** {@code reads} are those of the target. The first {@code selectionUseCount} table uses precede the assignments. */
     WriteDeferral(List<DerivedRead> reads, int selectionUseCount) {
@@ -33,7 +33,6 @@ final class WriteDeferral {
         sharedReads = readsByQueryName.values().stream()
                 .filter(references ->
                         references.size() > 1 && references.stream().anyMatch(this::isInAssignment))
-                .flatMap(List::stream)
                 .toList();
     }
 
@@ -42,9 +41,25 @@ final class WriteDeferral {
         assignmentReads.forEach(read -> context.setOuterRow(read.runSlot(), NOT_RUN));
     }
 
+    /** Call it between a row's assignments and its write. If it returns false, that write changes no open derived table. */
     boolean isRequired(ExecutionContext context) {
-        return sharedReads.stream().anyMatch(read -> isOpen(read, context))
-                || assignmentReads.stream().allMatch(read -> !read.isCorrelated() && isOpen(read, context));
+        List<DerivedRead> openReferences = sharedReads.stream()
+                .filter(references -> references.stream().anyMatch(read -> isOpen(read, context)))
+                .flatMap(List::stream)
+                .filter(this::isInAssignment)
+                .toList();
+        if (assignmentReads.stream()
+                .allMatch(read -> !read.isCorrelated() && (isOpen(read, context) || openReferences.contains(read)))) {
+            return true;
+        }
+        openReferences.forEach(read -> read.table().materializeRows(context));
+        // A subquery that has read its derived table keeps the rows or its result.
+        assignmentReads.stream()
+                .filter(read -> !read.isCorrelated()
+                        && isOpen(read, context)
+                        && !read.table().hasRun(context))
+                .forEach(read -> read.table().materializeRows(context));
+        return false;
     }
 
     private boolean isOpen(DerivedRead read, ExecutionContext context) {
