@@ -29,7 +29,7 @@ Each cell has the means of three alternating runs, of about 700 holds each.
 | Transactions/s | 1,106, 668, 597 | 1,613, 2,751, 2,661 |
 
 The hold was one commit round trip plus the client's round trips, in series, and little else. The wake-ups that the earlier attempts suspected are 3% to 13% of it.
-On a quiet host a commit takes about 0.8 ms and a client round trip about 0.2 ms, so that sum exceeds 1.3 ms with a perfect server. Between zones the commit alone does.
+On a quiet host I estimate a commit at 0.8 ms and a client round trip at 0.2 ms, from commit-path.md and the latency of reads, so that sum exceeds 1.3 ms with a perfect server. Between zones the commit alone does.
 The floor of one commit round trip therefore had to go.
 
 ## Decision: answer an update whose reply no pending commit can change
@@ -53,12 +53,25 @@ another connection, still sees that holder's writes, or they are lost for good.
 
 **Costs.** While such replies are outstanding, the first read of a statement or transaction on the primary waits up to one more commit round trip. Each written key has a node of 24 bytes until
 its apply. A dry run decodes at most 32 images of 16 KiB. Autocommit statements run no dry run.
+A primary whose log backlog is full holds back writes, and such a read then waits with the write.
 
 **Not covered.** `SELECT ... FOR UPDATE` shows the pending image, so a row that is read under a lock still takes one transaction for each commit round trip. So does a second write of the same row.
 
 `DeferredDependencyTest` has each row of the table, and compares seeded early replies with the reply after every prefix of the pending writes. Two older tests needed a reply that waits, and used an update
 that no longer does. Their updates now have a condition on the pending value, and their assertions are unchanged: `PendingImageTest.answersDependentWhileTheEventLoopOfTheCommitIsBlocked` and
 `TransactionTest.flushesABatchedCommitOnWhichAnOpenTransactionDepends`.
+
+## Results
+
+The trace above has the gain of this one change: 1.5, 4.1 and 4.5 times the transactions. A slow disk inflates it. **No run was on a quiet host, and none held the offered load.**
+
+With the data in `tmpfs`, 2,000 rows, 16,500 writes/s and a load average of 147 to 206, the early reply completed 780, 611 and 1,693 transactions/s. The earlier code completed 286 and 786, and its second run
+gave no report, for a reason that was not recorded. A raised `nice` priority did not make the traces quieter.
+
+With 800 transactions/s on 5,000 rows, `bench failover` lost and repeated no write in two kills, two freezes and two switchovers. Neither did `bench main-job` on 30,000 rows, through its cut-over.
+
+**What remains** is the client's round trips, at about 60% of the hold, and two wake-ups at about 20%. A waiter could stay on its event loop instead of a worker, which would save one of the two. That
+was not built: it changes the lock waits, for a gain that this host could not have shown. A client in another zone still exceeds 1.3 ms with its round trips alone.
 
 ## Rejected in a model
 
