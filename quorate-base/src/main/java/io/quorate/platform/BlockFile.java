@@ -17,9 +17,11 @@ import java.util.concurrent.atomic.AtomicInteger;
  * none of them reads another file that reuses the number. Thread-safe.
  */
 public final class BlockFile implements AutoCloseable {
+    private static final int EPERM = 1;
     private static final int ENOENT = 2;
     private static final long AT_FDCWD = -100;
     private static final long AT_EMPTY_PATH = 0x1000;
+    private static final long O_NOATIME = 0x40000;
     private static final long O_CLOEXEC = 0x80000;
     private static final long O_DIRECT = SystemCall.IS_AARCH64 ? 0x10000 : 0x4000;
 
@@ -55,10 +57,10 @@ public final class BlockFile implements AutoCloseable {
     public static BlockFile open(Path path) throws IOException {
         try (Arena arena = Arena.ofConfined()) {
             long name = arena.allocateFrom(path.toString()).address();
-            long descriptor = SystemCall.OPENAT.invoke(AT_FDCWD, name, O_CLOEXEC | O_DIRECT, 0, 0);
+            long descriptor = openDescriptor(name, O_CLOEXEC | O_DIRECT);
             boolean hasDirectFlag = descriptor != -SystemCall.EINVAL;
             if (!hasDirectFlag) {
-                descriptor = SystemCall.OPENAT.invoke(AT_FDCWD, name, O_CLOEXEC, 0, 0);
+                descriptor = openDescriptor(name, O_CLOEXEC);
             }
             if (descriptor == -ENOENT) {
                 throw new NoSuchFileException(path.toString());
@@ -72,6 +74,12 @@ public final class BlockFile implements AutoCloseable {
             SystemCall.STATX.checkResult(result, path);
             return new BlockFile(path, (int) descriptor, hasDirectFlag, status);
         }
+    }
+
+    /** Spares each read the check of the access time, if this user owns the file. Returns the descriptor or the negated errno. */
+    private static long openDescriptor(long name, long flags) {
+        long descriptor = SystemCall.OPENAT.invoke(AT_FDCWD, name, flags | O_NOATIME, 0, 0);
+        return descriptor == -EPERM ? SystemCall.OPENAT.invoke(AT_FDCWD, name, flags, 0, 0) : descriptor;
     }
 
     /** Returns 0, or the negated errno. */

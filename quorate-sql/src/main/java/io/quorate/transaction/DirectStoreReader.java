@@ -9,7 +9,6 @@ import io.quorate.store.Store;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reads table files past the page cache, with the block reader of the calling event loop if it has one. */
@@ -23,13 +22,20 @@ public record DirectStoreReader(Store store) implements StoreReader {
     public CompletableFuture<@Nullable List<Map.Entry<byte[], byte[]>>> startLookup(
             ReadView view, long keyspaceId, byte[] key) {
         RowLookup lookup = view.startLookup(keyspaceId, key, EventLoopReaders.findCurrent());
-        if (lookup.getState() != Lookup.State.COMPLETE) {
-            store.recordCacheMiss(keyspaceId, key, false);
+        if (lookup.getState() == Lookup.State.COMPLETE) {
+            return CompletableFuture.completedFuture(listEntries(key, lookup));
         }
-        return adaptLookup(lookup, () -> {
-            byte[] row = lookup.getRow();
-            return row == null ? List.of() : List.of(Map.entry(key, row));
-        });
+        store.recordCacheMiss(keyspaceId, key, false);
+        return lookup.getCompletion()
+                .<@Nullable List<Map.Entry<byte[], byte[]>>>thenApply(_ -> listEntries(key, lookup));
+    }
+
+    private static @Nullable List<Map.Entry<byte[], byte[]>> listEntries(byte[] key, RowLookup lookup) {
+        if (lookup.getState() != Lookup.State.COMPLETE) {
+            return null;
+        }
+        byte[] row = lookup.getRow();
+        return row == null ? List.of() : List.of(Map.entry(key, row));
     }
 
     @Override
@@ -45,13 +51,8 @@ public record DirectStoreReader(Store store) implements StoreReader {
         if (lookup.getState() != Lookup.State.COMPLETE) {
             store.recordCacheMiss(keyspaceId, range.start(), true);
         }
-        return adaptLookup(lookup, lookup::getEntries);
-    }
-
-    private static CompletableFuture<@Nullable List<Map.Entry<byte[], byte[]>>> adaptLookup(
-            Lookup lookup, Supplier<List<Map.Entry<byte[], byte[]>>> entries) {
         return lookup.getCompletion()
                 .<@Nullable List<Map.Entry<byte[], byte[]>>>thenApply(
-                        _ -> lookup.getState() == Lookup.State.COMPLETE ? entries.get() : null);
+                        _ -> lookup.getState() == Lookup.State.COMPLETE ? lookup.getEntries() : null);
     }
 }

@@ -169,10 +169,15 @@ public final class StatementReads {
         hasUsedAwaitedRead = false;
         isSuspended = true;
         throw control.suspendForRead(
-                pendingReads.size() == 1
-                        ? pendingReads.getFirst().result
-                        : CompletableFuture.allOf(
-                                pendingReads.stream().map(read -> read.result).toArray(CompletableFuture<?>[]::new)));
+                pendingReads.size() == 1 ? pendingReads.getFirst().result : combineResults(pendingReads));
+    }
+
+    private static CompletableFuture<?> combineResults(List<Read> reads) {
+        CompletableFuture<?>[] results = new CompletableFuture<?>[reads.size()];
+        for (int i = 0; i < results.length; i++) {
+            results[i] = reads.get(i).result;
+        }
+        return CompletableFuture.allOf(results);
     }
 
     /** Returns whether the last attempt has ended in order to wait for reads. */
@@ -185,7 +190,9 @@ public final class StatementReads {
         if (isSuspended) {
             isSuspended = false;
             control.resumeAfterRead();
-            pendingReads.forEach(this::reserveMemory);
+            for (Read read : pendingReads) {
+                reserveMemory(read);
+            }
             pendingReads.clear();
         }
     }

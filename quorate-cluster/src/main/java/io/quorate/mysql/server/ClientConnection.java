@@ -288,7 +288,7 @@ public final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf>
 
     private void readDeferredInput() {
         try {
-            if (!reading) {
+            if (!reading && !deferredInput.isEmpty()) {
                 deferredInput.readInput(this::readPackets);
             }
             updateAutoRead();

@@ -136,7 +136,7 @@ final class RelaySession implements ResponseTarget {
         }
         idleTimer.markBusy();
         if (request.retryAfterIndex() == Request.FIRST_ATTEMPT || attach.epoch() == Attach.READ_ONLY) {
-            executeCommand(request, sink -> reportAbandonment(request, sink));
+            executeCommand(request, request.executable() ? _ -> false : sink -> reportAbandonment(request, sink));
             return;
         }
         // Without the confirmation, a deposed primary could miss a commit of a later epoch.

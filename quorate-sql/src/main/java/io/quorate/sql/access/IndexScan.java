@@ -30,6 +30,17 @@ public final class IndexScan {
         boolean visitRow(@Nullable Object[] values, byte[] image);
     }
 
+    /** What a scan reads. */
+    public interface Source {
+        /** Precedes the other methods. */
+        ReadView awaitSnapshot();
+
+        @Nullable
+        TableWrites findWrites();
+
+        Transaction getTransaction();
+    }
+
     private final AccessPath path;
     private final TableLayout table;
     private final ReadView view;
@@ -63,24 +74,18 @@ public final class IndexScan {
     }
 
     /**
-     * Returns false if the visitor stopped the scan. Calls the suppliers, in order, only if a row can match.
+     * Returns false if the visitor stopped the scan. Uses {@code source} only if a row can match.
      *
      * @param rowLimit the number of rows in the requested order that the visitor probably takes, and that are read ahead
      */
     public static boolean scanRows(
-            AccessPath path,
-            Supplier<ReadView> viewSupplier,
-            Supplier<@Nullable TableWrites> writesSupplier,
-            Supplier<Transaction> transactionSupplier,
-            long rowLimit,
-            EvaluationContext context,
-            Visitor visitor) {
+            AccessPath path, Source source, long rowLimit, EvaluationContext context, Visitor visitor) {
         List<KeyRange> ranges = path.buildRanges(context);
         if (ranges.isEmpty()) {
             return true;
         }
-        ReadView view = viewSupplier.get();
-        Transaction transaction = transactionSupplier.get();
+        ReadView view = source.awaitSnapshot();
+        Transaction transaction = source.getTransaction();
         if (path.hasCandidates()) {
             transaction.prepareBlockingRead();
         }
@@ -88,7 +93,7 @@ public final class IndexScan {
         return new IndexScan(
                         selected,
                         view,
-                        writesSupplier.get(),
+                        source.findWrites(),
                         transaction.findAsynchronousReads(),
                         rowLimit,
                         context,
@@ -183,11 +188,17 @@ public final class IndexScan {
     }
 
     private byte @Nullable [] readRow(byte[] primaryKey) {
-        return readImage(
-                () -> fetcher != null
-                        ? fetcher.readRow(primaryKey)
-                        : view.get(table.getIndex(TableLayout.PRIMARY).keyspaceId(), primaryKey),
-                context);
+        return readImage(new RowReader(this, primaryKey), context);
+    }
+
+    /** A lambda would be allocated by a call into the JVM (journal/read-profile.md). */
+    private record RowReader(IndexScan scan, byte[] primaryKey) implements Supplier<byte @Nullable []> {
+        @Override
+        public byte @Nullable [] get() {
+            return scan.fetcher != null
+                    ? scan.fetcher.readRow(primaryKey)
+                    : scan.view.get(scan.table.getIndex(TableLayout.PRIMARY).keyspaceId(), primaryKey);
+        }
     }
 
     /** The size of a row is unknown until it is read, so a statement that must wait for its memory reads it twice. */

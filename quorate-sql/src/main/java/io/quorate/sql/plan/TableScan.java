@@ -4,7 +4,9 @@ import io.quorate.language.expression.Expression;
 import io.quorate.language.runtime.StatementMemory;
 import io.quorate.sql.access.AccessPath;
 import io.quorate.sql.access.IndexScan;
+import io.quorate.store.ReadView;
 import io.quorate.transaction.TableWrites;
+import io.quorate.transaction.Transaction;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -53,14 +55,35 @@ public record TableScan(TableUse table, LockingRead read, boolean filters, boole
     }
 
     private boolean scanSnapshot(ExecutionContext context, Predicate<@Nullable Object[]> consumer) {
-        Expression residual = read.residual();
-        return IndexScan.scanRows(
-                read.path(),
-                () -> context.awaitSnapshot(table),
-                () -> context.findWrites(table),
-                context::getTransaction,
-                read.limit().getEnd(context),
-                context,
-                (values, _) -> (residual != null && !residual.isTrue(values, context)) || consumer.test(values));
+        SnapshotScan scan = new SnapshotScan(table, read.residual(), context, consumer);
+        return IndexScan.scanRows(read.path(), scan, read.limit().getEnd(context), context, scan);
+    }
+
+    /** Replaces four lambdas, each of which would be allocated by a call into the JVM (journal/read-profile.md). */
+    private record SnapshotScan(
+            TableUse table,
+            @Nullable Expression residual,
+            ExecutionContext context,
+            Predicate<@Nullable Object[]> consumer)
+            implements IndexScan.Source, IndexScan.Visitor {
+        @Override
+        public ReadView awaitSnapshot() {
+            return context.awaitSnapshot(table);
+        }
+
+        @Override
+        public @Nullable TableWrites findWrites() {
+            return context.findWrites(table);
+        }
+
+        @Override
+        public Transaction getTransaction() {
+            return context.getTransaction();
+        }
+
+        @Override
+        public boolean visitRow(@Nullable Object[] values, byte[] image) {
+            return (residual != null && !residual.isTrue(values, context)) || consumer.test(values);
+        }
     }
 }

@@ -61,7 +61,12 @@ final class StatementAdmission {
 
     /** Returns whether the statement names a table outside the system databases. */
     boolean namesUserTable() {
-        return listReferences().stream().anyMatch(reference -> findUserDatabase(reference.source()) != null);
+        for (TableReference reference : listReferences()) {
+            if (findUserDatabase(reference.source()) != null) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Returns whether the statement names a user table or a system table. */

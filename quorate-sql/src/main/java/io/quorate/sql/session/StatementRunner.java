@@ -136,7 +136,11 @@ final class StatementRunner {
                 if (outcome != null) {
                     control.releaseSlot();
                     control.getTrace().replacePhase(WritePhase.EXECUTION, WritePhase.REPLICATION);
-                    runOnEventLoop(outcome.barrier(), () -> sendReply(outcome));
+                    if (outcome.barrier().isDone() && isOnEventLoop()) {
+                        sendReply(outcome);
+                    } else {
+                        runOnEventLoop(outcome.barrier(), () -> sendReply(outcome));
+                    }
                     return;
                 }
             } catch (Suspension suspension) {
@@ -363,16 +367,32 @@ final class StatementRunner {
     private void runOnEventLoop(CompletableFuture<?> condition, Runnable action) {
         if (!condition.isDone()) {
             sink.reportActivity(false);
-            var _ = condition.whenComplete((_, _) -> runOnEventLoop(condition, () -> {
-                sink.reportActivity(true);
-                action.run();
-            }));
-        } else if (Thread.currentThread().equals(eventLoopThread)) {
+            var _ = condition.whenComplete((_, _) -> {
+                if (isOnEventLoop()) {
+                    resumeActivity(action);
+                } else {
+                    enqueueTask(() -> resumeActivity(action));
+                }
+            });
+        } else if (isOnEventLoop()) {
             action.run();
         } else {
-            control.getTrace().enterPhase(WritePhase.QUEUE);
-            session.options.eventLoop().execute(action);
+            enqueueTask(action);
         }
+    }
+
+    private boolean isOnEventLoop() {
+        return Thread.currentThread().equals(eventLoopThread);
+    }
+
+    private void resumeActivity(Runnable action) {
+        sink.reportActivity(true);
+        action.run();
+    }
+
+    private void enqueueTask(Runnable task) {
+        control.getTrace().enterPhase(WritePhase.QUEUE);
+        session.options.eventLoop().execute(task);
     }
 
     private void sendReply(Outcome outcome) {
