@@ -35,13 +35,21 @@ public final class RowMemory {
         }
     }
 
+    /** Apply opens one for each row, and in a node a capturing lambda costs a native call (journal/apply-cost.md). */
+    private record NestedScope(@Nullable Account outer) implements Scope {
+        @Override
+        public void close() {
+            ACCOUNTS.set(outer);
+        }
+    }
+
     private RowMemory() {}
 
     /** Passes the reservations of the calling thread to {@code account}. The same thread must close the scope. */
     public static Scope openScope(Account account) {
         Account outer = ACCOUNTS.get();
         ACCOUNTS.set(account);
-        return () -> ACCOUNTS.set(outer);
+        return new NestedScope(outer);
     }
 
     /** Like {@link #openScope}, but an open scope stays in effect. */

@@ -1,5 +1,6 @@
 package io.quorate.store;
 
+import java.util.Comparator;
 import io.quorate.base.ByteReader;
 import io.quorate.store.entry.KeyPrefix;
 import io.quorate.store.unflushed.UnflushedWrites;
@@ -8,7 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * The last change of each key in a batch, in key order. An insert into a skip list then finds much of its search path in
+ * The last change of each key in a batch, in the key order of each column family. An insert into a skip list then finds much of its search path in
  * the processor's cache. Immutable.
  */
 final class SortedRecords {
@@ -54,10 +55,9 @@ final class SortedRecords {
     /** The array of {@code reader} must not change while this object is in use. */
     SortedRecords(ByteReader reader, int recordCount) {
         array = reader.array();
-        RecordLocation[] all = new RecordLocation[recordCount];
-        Arrays.setAll(all, _ -> RecordLocation.read(reader));
-        // The sort is stable, so the changes of one key stay in order.
-        Arrays.sort(all, (first, second) -> first.compareKeys(second, array));
+        RecordLocation[] unsorted = new RecordLocation[recordCount];
+        Arrays.setAll(unsorted, _ -> RecordLocation.read(reader));
+        RecordLocation[] all = sortLocations(unsorted, array);
         int keyCount = 0;
         for (int index = 0; index < all.length; index++) {
             if (index + 1 == all.length || all[index].compareKeys(all[index + 1], array) != 0) {
@@ -65,6 +65,36 @@ final class SortedRecords {
             }
         }
         locations = Arrays.copyOf(all, keyCount);
+    }
+
+    /**
+     * A primitive sort of the leading key bits does most of the work. The changes of one key stay in order. Column families
+     * whose ids have the same low byte can interleave.
+     */
+    private static RecordLocation[] sortLocations(RecordLocation[] unsorted, byte[] array) {
+        long indexMask = 2L * Integer.highestOneBit(unsorted.length) - 1;
+        long[] order = new long[unsorted.length];
+        for (int index = 0; index < order.length; index++) {
+            RecordLocation location = unsorted[index];
+            long leadingBits =
+                    (long) location.columnFamilyId() << (Long.SIZE - Byte.SIZE) | location.keyPrefix() >>> Byte.SIZE;
+            order[index] = (leadingBits & ~indexMask) | index;
+        }
+        Arrays.sort(order);
+
+        Comparator<RecordLocation> keyOrder = (first, second) -> first.compareKeys(second, array);
+        RecordLocation[] sorted = new RecordLocation[order.length];
+        int tieStart = 0;
+        for (int index = 0; index < order.length; index++) {
+            sorted[index] = unsorted[(int) (order[index] & indexMask)];
+            if (index + 1 == order.length || ((order[index] ^ order[index + 1]) & ~indexMask) != 0) {
+                if (index > tieStart) {
+                    Arrays.sort(sorted, tieStart, index + 1, keyOrder);
+                }
+                tieStart = index + 1;
+            }
+        }
+        return sorted;
     }
 
     /** Appends the changes to {@code targets}, {@link #STRIPE_RECORD_COUNT} at a time to each in turn. */
