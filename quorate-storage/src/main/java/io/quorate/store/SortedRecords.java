@@ -1,11 +1,11 @@
 package io.quorate.store;
 
-import java.util.Comparator;
 import io.quorate.base.ByteReader;
 import io.quorate.store.entry.KeyPrefix;
 import io.quorate.store.unflushed.UnflushedWrites;
 import io.quorate.store.unflushed.WriteKind;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 
 /**

@@ -38,16 +38,18 @@ final class ParsedRow {
 
     void setRow(byte[] row, int offset, int length) {
         setRow(row, parsedOffsets);
+        int[] fieldOffsets = parsedOffsets;
+        int fieldCount = fieldOffsets.length - 1;
         int position = offset;
-        for (int id = 0; id < initialFields.length; id++) {
+        for (int id = 0; id < fieldCount; id++) {
             if (position >= offset + length) {
                 completeRow(row, offset, length, id);
                 return;
             }
-            offsets[id] = position;
+            fieldOffsets[id] = position;
             position = Fields.skipField(row, position);
         }
-        offsets[initialFields.length] = position;
+        fieldOffsets[fieldCount] = position;
     }
 
     void releaseRow() {
@@ -74,9 +76,14 @@ final class ParsedRow {
         return offsets[columnId];
     }
 
+    /** Returns {@link #getOffset} by column id. The caller must not modify the array. */
+    int[] getOffsets() {
+        return offsets;
+    }
+
     /** Appends the fields from {@code firstId} up to, but excluding, {@code endId}. */
     void copyFields(int firstId, int endId, ByteWriter output) {
-        output.writeBytes(bytes, offsets[firstId], offsets[endId] - offsets[firstId]);
+        output.writeShortBytes(bytes, offsets[firstId], offsets[endId] - offsets[firstId]);
     }
 
     @Nullable

@@ -28,6 +28,8 @@ public final class SortBuffer implements EntrySink {
     private static final int INSERTION_SORT_THRESHOLD = 6;
     private static final int INTS_PER_GROUP = 3;
     private static final int DRAIN_BATCH_SIZE = 64;
+    /** The copy of a short key reads this much, which often extends into the next cache line. */
+    private static final int PREFETCH_BYTES = 24;
 
     private final ByteWriter data = new ByteWriter();
     private long[] order = new long[256];
@@ -36,6 +38,9 @@ public final class SortBuffer implements EntrySink {
     private int[] groups = new int[32 * INTS_PER_GROUP];
 
     private int groupStackSize;
+
+    @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads.
+    private int prefetchedSum;
 
     @Override
     public void addEntry(byte[] array, int offset, int keyLength, int valueLength) {
@@ -70,7 +75,7 @@ public final class SortBuffer implements EntrySink {
     }
 
     private void drainTo(RunWriter sink, WorkMeter meter) throws IOException {
-        data.reserve(Long.BYTES);
+        data.reserve(PREFETCH_BYTES);
         pushGroup(0, entryCount, 0);
         while (groupStackSize > 0) {
             groupStackSize -= INTS_PER_GROUP;
@@ -88,7 +93,9 @@ public final class SortBuffer implements EntrySink {
     private void drainBatch(int start, long[] headers, RunWriter sink, WorkMeter meter) throws IOException {
         int count = Math.min(headers.length, entryCount - start);
         for (int i = 0; i < count; i++) {
-            headers[i] = readHeader(getKeyOffset(order[start + i]));
+            int keyOffset = getKeyOffset(order[start + i]);
+            headers[i] = readHeader(keyOffset);
+            prefetchedSum += data.array()[keyOffset + PREFETCH_BYTES - 1];
         }
         for (int i = 0; i < count; i++) {
             int keyLength = (int) (headers[i] >>> Integer.SIZE);
