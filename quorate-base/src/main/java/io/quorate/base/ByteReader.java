@@ -80,10 +80,6 @@ public final class ByteReader {
         if (position < limit && array[position] >= 0) {
             return array[position++];
         }
-        if (limit - position >= 2 && array[position + 1] >= 0) {
-            position += 2;
-            return (array[position - 2] & 0x7F) | array[position - 1] << 7;
-        }
         long value = readVarLong();
         if (value >>> Integer.SIZE != 0) {
             throw new IllegalArgumentException("varint exceeds 32 bits: position=" + position);

@@ -17,7 +17,7 @@ public final class ByteWriter {
 
     private static final VarHandle NATIVE_LONG =
             MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
-    private static final int SHORT_COPY_BYTES = 3 * Long.BYTES;
+    private static final int SHORT_COPY_BYTES = 2 * Long.BYTES;
 
     /** A large array gets this much spare room, so that the trailer of a large value does not double it. */
     private static final int SPARE_BYTES = 4096;
@@ -113,10 +113,6 @@ public final class ByteWriter {
     public void writeVarInt(int value) {
         if ((value & ~0x7F) == 0) {
             writeByte(value);
-        } else if ((value & ~0x3FFF) == 0) {
-            int offset = reserve(2);
-            array[offset] = (byte) (value | 0x80);
-            array[offset + 1] = (byte) (value >>> 7);
         } else {
             writeVarLong(Integer.toUnsignedLong(value));
         }
@@ -141,40 +137,18 @@ public final class ByteWriter {
         System.arraycopy(source, sourceOffset, array, offset, count);
     }
 
-    /** Like {@link #writeBytes}, but faster if {@code count} is usually 24 or less. {@code source} must not be {@link #array()}. */
+    /** Like {@link #writeBytes}, but faster if {@code count} is usually 16 or less. {@code source} must not be {@link #array()}. */
     public void writeShortBytes(byte[] source, int sourceOffset, int count) {
         byte[] target = array;
-        if (count < 0
-                || count > SHORT_COPY_BYTES
+        if (Integer.compareUnsigned(count, SHORT_COPY_BYTES) > 0
                 || sourceOffset > source.length - SHORT_COPY_BYTES
                 || length > target.length - SHORT_COPY_BYTES) {
             writeBytes(source, sourceOffset, count);
             return;
         }
-        int offset = length;
-        length = offset + count;
-        copyWord(source, sourceOffset, target, offset);
-        copyWord(source, sourceOffset + Long.BYTES, target, offset + Long.BYTES);
-        copyWord(source, sourceOffset + 2 * Long.BYTES, target, offset + 2 * Long.BYTES);
-    }
-
-    /** Like {@link #writeShortBytes}, but faster if {@code count} is usually 8 or less. */
-    public void writeWordBytes(byte[] source, int sourceOffset, int count) {
-        byte[] target = array;
-        int offset = length;
-        if (count < 0
-                || count > Long.BYTES
-                || sourceOffset > source.length - Long.BYTES
-                || offset > target.length - Long.BYTES) {
-            writeShortBytes(source, sourceOffset, count);
-            return;
-        }
-        length = offset + count;
-        copyWord(source, sourceOffset, target, offset);
-    }
-
-    private static void copyWord(byte[] source, int sourceOffset, byte[] target, int targetOffset) {
-        NATIVE_LONG.set(target, targetOffset, (long) NATIVE_LONG.get(source, sourceOffset));
+        NATIVE_LONG.set(target, length, (long) NATIVE_LONG.get(source, sourceOffset));
+        NATIVE_LONG.set(target, length + Long.BYTES, (long) NATIVE_LONG.get(source, sourceOffset + Long.BYTES));
+        length += count;
     }
 
     /** Appends the length of {@code source}, then its bytes. */

@@ -69,15 +69,14 @@ public final class IndexKeyEncoder {
     /** Appends the current row's stored key, and returns the length of its index columns or {@link #HAS_NULL}. */
     public int appendKey(int indexNumber, ByteWriter output) {
         byte[] bytes = row.getBytes();
-        int[] offsets = row.getOffsets();
         int keyStart = output.length();
         int prefixEnd = keyStart;
         boolean hasNull = false;
         for (KeyField field : storedFields[indexNumber]) {
-            int start = offsets[field.columnId];
-            int end = offsets[field.columnId + 1];
+            int start = row.getOffset(field.columnId);
+            int end = row.getOffset(field.columnId + 1);
             if (field.isCopied) {
-                output.writeWordBytes(bytes, start, end - start);
+                output.writeShortBytes(bytes, start, end - start);
             } else {
                 field.part.appendField(bytes, start, end, output);
             }

@@ -38,18 +38,16 @@ final class ParsedRow {
 
     void setRow(byte[] row, int offset, int length) {
         setRow(row, parsedOffsets);
-        int[] fieldOffsets = parsedOffsets;
-        int fieldCount = fieldOffsets.length - 1;
         int position = offset;
-        for (int id = 0; id < fieldCount; id++) {
+        for (int id = 0; id < initialFields.length; id++) {
             if (position >= offset + length) {
                 completeRow(row, offset, length, id);
                 return;
             }
-            fieldOffsets[id] = position;
+            offsets[id] = position;
             position = Fields.skipField(row, position);
         }
-        fieldOffsets[fieldCount] = position;
+        offsets[initialFields.length] = position;
     }
 
     void releaseRow() {
@@ -76,14 +74,9 @@ final class ParsedRow {
         return offsets[columnId];
     }
 
-    /** Returns {@link #getOffset} by column id. The caller must not modify the array. */
-    int[] getOffsets() {
-        return offsets;
-    }
-
     /** Appends the fields from {@code firstId} up to, but excluding, {@code endId}. */
     void copyFields(int firstId, int endId, ByteWriter output) {
-        output.writeShortBytes(bytes, offsets[firstId], offsets[endId] - offsets[firstId]);
+        output.writeBytes(bytes, offsets[firstId], offsets[endId] - offsets[firstId]);
     }
 
     @Nullable

@@ -37,12 +37,7 @@ public final class RowConverter {
 
     private record CopyFields(int firstId, int endId) implements Step {}
 
-    private record WriteConstant(byte[] field, int length) implements Step {
-        /** The padding lets a short field be copied as one word. */
-        WriteConstant(byte[] field) {
-            this(Arrays.copyOf(field, Math.max(field.length, Long.BYTES)), field.length);
-        }
-    }
+    private record WriteConstant(byte[] field) implements Step {}
 
     private record RejectRow(Column addedColumn) implements Step {}
 
@@ -254,7 +249,7 @@ public final class RowConverter {
                     case ConvertField convert -> convertField(convert, output);
                     case WriteRowId rowId -> rowId.writeField(bytes, offset, length, output);
                     case WriteNumberedRowId rowId -> rowId.writeField(row, output);
-                    case WriteConstant constant -> output.writeWordBytes(constant.field, 0, constant.length);
+                    case WriteConstant constant -> output.writeBytes(constant.field);
                     case ConvertValue convert -> convertValue(convert, output);
                     case RequireNumber required -> convertRequiredNumber(required.conversion, output);
                     case RejectRow reject -> throw ColumnConversion.createMissingValueError(reject.addedColumn);

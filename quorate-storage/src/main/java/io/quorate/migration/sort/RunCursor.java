@@ -2,7 +2,6 @@ package io.quorate.migration.sort;
 
 import io.quorate.base.ByteReader;
 import io.quorate.base.ByteWriter;
-import io.quorate.platform.NativeMemory;
 import io.quorate.store.entry.EntryCursor;
 import io.quorate.store.entry.KeyPrefix;
 import io.quorate.store.entry.KeyRange;
@@ -11,8 +10,6 @@ import java.util.Arrays;
 
 /** Reads the entries of a {@link SortedRun} in one key range. It holds no file descriptor between reads. */
 final class RunCursor extends EntryCursor {
-    private static final int PREFETCH_BYTES = 512;
-
     private final SortedRun run;
     private final KeyRange range;
 
@@ -24,11 +21,6 @@ final class RunCursor extends EntryCursor {
 
     /** Every key in a frame that ends at or before this position is below the end of the range. */
     private long uncheckedEndPosition;
-
-    private int prefetchedOffset;
-
-    @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads.
-    private int prefetchedSum;
 
     RunCursor(SortedRun run, KeyRange range) {
         this.run = run;
@@ -70,18 +62,6 @@ final class RunCursor extends EntryCursor {
         return false;
     }
 
-    /** The processor's prefetcher follows too few streams for a merge, whose runs would each miss its cache line by line. */
-    private void prefetchEntries() {
-        byte[] array = payload.array();
-        int end = Math.min(array.length, payload.position() + PREFETCH_BYTES + NativeMemory.CACHE_LINE_BYTES);
-        int sum = 0;
-        for (int offset = payload.position(); offset < end; offset += NativeMemory.CACHE_LINE_BYTES) {
-            sum += array[offset];
-        }
-        prefetchedSum = sum;
-        prefetchedOffset = payload.position() + PREFETCH_BYTES - NativeMemory.CACHE_LINE_BYTES / 2;
-    }
-
     private boolean readEntry() throws IOException {
         if (!payload.hasRemaining()) {
             if (nextFramePosition == run.dataBytes()) {
@@ -89,10 +69,6 @@ final class RunCursor extends EntryCursor {
             }
             payload = run.readFrame(nextFramePosition, frame);
             nextFramePosition += frame.length();
-            prefetchedOffset = 0;
-        }
-        if (payload.position() >= prefetchedOffset) {
-            prefetchEntries();
         }
         keyLength = KeyPrefix.readPrefixCompressedEntry(payload, entry);
         return true;

@@ -28,8 +28,6 @@ public final class SortBuffer implements EntrySink {
     private static final int INSERTION_SORT_THRESHOLD = 6;
     private static final int INTS_PER_GROUP = 3;
     private static final int DRAIN_BATCH_SIZE = 64;
-    /** The copy of a short key reads this much, which often extends into the next cache line. */
-    private static final int PREFETCH_BYTES = 24;
 
     private final ByteWriter data = new ByteWriter();
     private long[] order = new long[256];
@@ -38,9 +36,6 @@ public final class SortBuffer implements EntrySink {
     private int[] groups = new int[32 * INTS_PER_GROUP];
 
     private int groupStackSize;
-
-    @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads.
-    private int prefetchedSum;
 
     @Override
     public void addEntry(byte[] array, int offset, int keyLength, int valueLength) {
@@ -75,7 +70,7 @@ public final class SortBuffer implements EntrySink {
     }
 
     private void drainTo(RunWriter sink, WorkMeter meter) throws IOException {
-        data.reserve(PREFETCH_BYTES);
+        data.reserve(Long.BYTES);
         pushGroup(0, entryCount, 0);
         while (groupStackSize > 0) {
             groupStackSize -= INTS_PER_GROUP;
@@ -93,9 +88,7 @@ public final class SortBuffer implements EntrySink {
     private void drainBatch(int start, long[] headers, RunWriter sink, WorkMeter meter) throws IOException {
         int count = Math.min(headers.length, entryCount - start);
         for (int i = 0; i < count; i++) {
-            int keyOffset = getKeyOffset(order[start + i]);
-            headers[i] = readHeader(keyOffset);
-            prefetchedSum += data.array()[keyOffset + PREFETCH_BYTES - 1];
+            headers[i] = readHeader(getKeyOffset(order[start + i]));
         }
         for (int i = 0; i < count; i++) {
             int keyLength = (int) (headers[i] >>> Integer.SIZE);

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.quorate.base.ByteReader;
 import io.quorate.store.entry.EntryCursor;
-import io.quorate.store.entry.KeyPrefix;
 import io.quorate.store.entry.KeyRange;
 import io.quorate.store.sst.SstFormat.BlockHandle;
 import java.io.IOException;
@@ -73,31 +72,13 @@ final class LevelCursor extends EntryCursor {
     /** Decodes the next entry of the block, and returns whether it is the newest visible version of its key. */
     private boolean readEntry() throws IOException {
         ByteReader source = block;
+        int sharedLength = source.readVarInt();
+        int suffixLength = source.readVarInt();
+        int valueLength = source.readVarInt();
+        int suffixOffset = source.skip(suffixLength + valueLength);
         byte[] array = source.array();
-        int sharedLength;
-        int suffixLength;
-        int valueLength;
-        int suffixOffset;
-        // Every entry has at least four bytes.
-        int lengths = SstFormat.readFixedInt(array, source.position());
-        if ((lengths & 0x808080) == 0) {
-            sharedLength = lengths & 0xFF;
-            suffixLength = (lengths >>> 8) & 0xFF;
-            valueLength = (lengths >>> 16) & 0xFF;
-            suffixOffset = source.skip(3 + suffixLength + valueLength) + 3;
-        } else {
-            sharedLength = source.readVarInt();
-            suffixLength = source.readVarInt();
-            valueLength = source.readVarInt();
-            suffixOffset = source.skip(suffixLength + valueLength);
-        }
         int nextKeyLength = sharedLength + suffixLength - KEY_TRAILER_BYTES;
-        int limit = Math.min(keyLength, nextKeyLength) - sharedLength;
-        // Only at a restart point does the suffix repeat bytes of the previous key.
-        if (limit > 0
-                && (array[suffixOffset] != entry.array()[sharedLength]
-                        || (sharedLength == 0
-                                && KeyPrefix.countCommonBytes(entry, array, suffixOffset, limit) < limit))) {
+        if (sharedLength < Math.min(keyLength, nextKeyLength) && array[suffixOffset] != entry.array()[sharedLength]) {
             entry.truncate(sharedLength);
             entry.writeShortBytes(array, suffixOffset, suffixLength - KEY_TRAILER_BYTES);
             trailer = (long) TRAILER.get(array, suffixOffset + suffixLength - KEY_TRAILER_BYTES);
@@ -121,7 +102,7 @@ final class LevelCursor extends EntryCursor {
         return true;
     }
 
-    /** Handles a key that is a prefix of the previous one or extends it, whose shared prefix can include a trailer. */
+    /** Handles restart points, and shared prefixes that extend into a trailer. */
     private void readPossiblyRepeatedKey(int sharedLength, byte[] array, int suffixOffset, int nextKeyLength) {
         hasVisibleVersion &= nextKeyLength == keyLength
                 && (sharedLength >= keyLength
