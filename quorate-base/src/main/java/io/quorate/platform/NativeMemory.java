@@ -25,6 +25,8 @@ public final class NativeMemory implements AutoCloseable {
     private static final LinuxFunction MADVISE =
             new LinuxFunction("madvise", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
     private static final int MADV_DONTNEED = 4;
+    private static final int MADV_HUGEPAGE = 14;
+    private static final int HUGE_PAGE_BYTES = 2 << 20;
     private static final long MAX_PAGE_BYTES = 64 << 10;
 
     private final MemorySegment allocation;
@@ -47,6 +49,15 @@ public final class NativeMemory implements AutoCloseable {
         segment = allocation
                 .reinterpret(allocatedBytes)
                 .asSlice(Math.floorMod(-allocation.address(), alignmentBytes), byteCount);
+    }
+
+    /** Returns memory in huge pages where the system grants them. Its contents are undefined. */
+    static NativeMemory allocateHugePages(long byteCount) {
+        NativeMemory memory = new NativeMemory(byteCount, HUGE_PAGE_BYTES);
+        MADVISE.call(memory.segment.address(), byteCount, MADV_HUGEPAGE);
+        // The allocator may have touched small pages, which would otherwise stay.
+        releasePages(memory.allocation);
+        return memory;
     }
 
     private static MethodHandle findFunction(String name, FunctionDescriptor descriptor) {

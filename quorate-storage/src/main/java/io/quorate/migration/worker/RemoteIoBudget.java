@@ -12,8 +12,11 @@ import java.util.function.LongSupplier;
  * answers, so no request needs a round trip, and the node never waits for the worker. Thread-safe.
  */
 final class RemoteIoBudget implements IoBudget {
-    /** Each report wakes two threads of the node. */
+    /** Each report wakes a thread of the node, and its answer two more threads. */
     static final long REPORT_BYTES = 1 << 20;
+
+    /** The node charges a read half as much as a write, so the delay for one report is the same. */
+    static final long READ_REPORT_BYTES = 2 * REPORT_BYTES;
 
     private static final int INITIAL_REQUEST_BYTES = 128 << 10;
 
@@ -33,14 +36,15 @@ final class RemoteIoBudget implements IoBudget {
     @SuppressWarnings("EnumOrdinal")
     public long reserveBytes(Kind kind, long byteCount) {
         int index = kind.ordinal();
+        long reportBytes = kind == Kind.READ ? READ_REPORT_BYTES : REPORT_BYTES;
         long usedBytes;
         long delayNanos;
         synchronized (this) {
             usedBytes = unreportedBytesByKind[index] + byteCount;
-            unreportedBytesByKind[index] = usedBytes < REPORT_BYTES ? usedBytes : 0;
+            unreportedBytesByKind[index] = usedBytes < reportBytes ? usedBytes : 0;
             delayNanos = Math.max(0, resumeNanosByKind[index] - nanoClock.getAsLong());
         }
-        if (usedBytes >= REPORT_BYTES) {
+        if (usedBytes >= reportBytes) {
             reporter.accept(new Usage(kind, usedBytes));
         }
         return delayNanos;

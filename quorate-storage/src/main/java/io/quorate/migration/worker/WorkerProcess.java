@@ -9,6 +9,7 @@ import io.quorate.platform.IoBudget;
 import java.io.EOFException;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -36,7 +37,7 @@ final class WorkerProcess {
 
     private record Started(Process process, IdleProcess control, MessagePipe pipe) {}
 
-    private final IoBudget ioBudget;
+    private final GrantIssuer grants;
     private final Listener listener;
     private final CompletableFuture<Started> started = new CompletableFuture<>();
     private final ExecutorService writerThread = Executors.newSingleThreadExecutor(
@@ -45,7 +46,7 @@ final class WorkerProcess {
     private long sampledProcessorNanos;
 
     WorkerProcess(IoBudget ioBudget, Listener listener) {
-        this.ioBudget = ioBudget;
+        grants = new GrantIssuer(ioBudget);
         this.listener = listener;
     }
 
@@ -150,9 +151,10 @@ final class WorkerProcess {
     }
 
     private void sendGrant(Usage usage) {
-        long delayNanos = ioBudget.reserveBytes(usage.kind(), usage.byteCount());
-        grantNanos = Math.max(grantNanos, System.nanoTime() + delayNanos);
-        sendMessage(new Grant(usage.kind(), delayNanos, ioBudget.getRequestBytes()));
+        Optional<Grant> grant = grants.chargeUsage(usage);
+        grantNanos = Math.max(
+                grantNanos, System.nanoTime() + grant.map(Grant::delayNanos).orElse(0L));
+        grant.ifPresent(this::sendMessage);
     }
 
     private void waitForExit() {

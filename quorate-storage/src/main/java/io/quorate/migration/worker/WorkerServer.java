@@ -8,6 +8,7 @@ import io.quorate.migration.worker.WorkerMessage.Hello;
 import io.quorate.migration.worker.WorkerMessage.RunTask;
 import io.quorate.migration.worker.WorkerMessage.TaskDone;
 import io.quorate.migration.worker.WorkerMessage.TaskFailed;
+import io.quorate.platform.AlignedBuffers;
 import io.quorate.platform.BackgroundScheduler;
 import io.quorate.platform.IdleProcess;
 import io.quorate.platform.ThreadUsage;
@@ -54,6 +55,7 @@ public final class WorkerServer {
         System.setOut(System.err);
         IdleProcess.exitWithParent();
         BackgroundScheduler.assumeSpareTime();
+        AlignedBuffers.addHugePageBuffers();
         try {
             new WorkerServer(jobDecoder).readMessages();
         } catch (EOFException _) {
