@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class ConflictMonitor implements AutoCloseable {
     private static final long POLL_NANOS = MILLISECONDS.toNanos(10);
+    /** Without a unique key to check, only a row that does not fit is a suspect, and each poll costs about 0.1 ms. */
+    private static final long IDLE_POLL_NANOS = MILLISECONDS.toNanos(50);
+
     private static final int SUSPECTS_PER_JOB = 128;
     private static final int CONFLICTS_PER_STEP = 25;
 
@@ -75,6 +78,7 @@ final class ConflictMonitor implements AutoCloseable {
             while (!closed && !isCurrent.getAsBoolean()) {
                 environment.throttle().sleep(POLL_NANOS);
             }
+            boolean checksKeys = context.layout().parts().stream().anyMatch(ShadowLayout.Part::mayHaveDuplicates);
             while (!closed) {
                 long backlog = capture.getBacklog();
                 boolean hasMoreWork = removeResolvedConflicts();
@@ -85,7 +89,8 @@ final class ConflictMonitor implements AutoCloseable {
                     environment.runOnApplyThread(
                             batch -> capture.reduceBacklog(Math.max(0, backlog - OVERLOAD_REDUCTION), batch));
                 }
-                environment.throttle().sleep(hasMoreWork ? 0 : POLL_NANOS);
+                boolean isIdle = !checksKeys && backlog == 0 && capture.getConflictCount() == 0;
+                environment.throttle().sleep(hasMoreWork ? 0 : isIdle ? IDLE_POLL_NANOS : POLL_NANOS);
             }
         } catch (RuntimeException e) {
             failure = e;
