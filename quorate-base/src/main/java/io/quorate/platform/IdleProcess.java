@@ -82,7 +82,8 @@ public final class IdleProcess {
 
     public Activity readActivity() throws IOException {
         Activity activity = Activity.BLOCKED;
-        for (Path thread : listThreads()) {
+        // The threads of the tasks usually have the highest ids, and about twenty others sleep.
+        for (Path thread : listThreads().reversed()) {
             String state = readThreadState(thread);
             if (state.equals("R")) {
                 return Activity.RUNNABLE;
