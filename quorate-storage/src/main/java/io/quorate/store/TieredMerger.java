@@ -28,7 +28,7 @@ final class TieredMerger implements AutoCloseable {
     static final int LEVELED_UPDATE_COUNT = 120;
 
     private enum Outcome {
-        CHANGED,
+        MERGED,
         NOTHING_DUE,
         FAILED
     }
@@ -43,7 +43,6 @@ final class TieredMerger implements AutoCloseable {
     private long lastScanCount;
     private int remainingLeveledUpdateCount;
     private boolean isMerging;
-    private boolean hasChanged;
     private boolean isClosed;
     private volatile long deletedBytes;
 
@@ -91,11 +90,14 @@ final class TieredMerger implements AutoCloseable {
         if (current == null) {
             planner = new MergePlanner(options.getMaxCompactionBytes());
             setSuspended(true);
-        } else if (!isMerging
-                && (hasChanged || level0FileCount >= MergePlanner.LEVEL_0_FILE_COUNT || excessBytes > 0)) {
-            isMerging = true;
-            maintenance.scheduleMerge(keyspace, () -> runStep(current));
+        } else if (!isMerging && (level0FileCount >= MergePlanner.LEVEL_0_FILE_COUNT || excessBytes > 0)) {
+            scheduleStep(current);
         }
+    }
+
+    private void scheduleStep(MergePlanner current) {
+        isMerging = true;
+        maintenance.scheduleMerge(keyspace, () -> runStep(current));
     }
 
     /** Returns whether the keyspace was scanned often since the previous update. */
@@ -125,7 +127,7 @@ final class TieredMerger implements AutoCloseable {
         deletedBytes = tree.estimateDeletedBytes();
         if (tree.hasRunningCompaction()) {
             // It began before the suspension.
-            return Outcome.CHANGED;
+            return Outcome.NOTHING_DUE;
         }
         MergePlanner.Step step = current.planMerge(tree);
         if (step == null) {
@@ -137,6 +139,7 @@ final class TieredMerger implements AutoCloseable {
                 // The excess may be that of the time before the previous step.
                 return tree.sumBytes(1, tree.getLastLevel() - 1) == 0 ? Outcome.NOTHING_DUE : Outcome.FAILED;
             }
+            reduceExcess(step.movedBytes());
         }
         LOG.debug(
                 "merging {} MiB of {} into level {}; MiB in each level: {}",
@@ -153,15 +156,23 @@ final class TieredMerger implements AutoCloseable {
             keyspace.getRocksDb()
                     .compactFiles(compaction, keyspace.getHandle(), fileNames, step.outputLevel(), 0, null);
         }
-        return Outcome.CHANGED;
+        return Outcome.MERGED;
     }
 
+    /** The next step queues behind those of the other keyspaces. */
     private synchronized void finishStep(Outcome outcome) {
         isMerging = false;
-        hasChanged = outcome == Outcome.CHANGED;
         if (outcome == Outcome.FAILED) {
             resumeCompactions();
+        } else if (outcome == Outcome.MERGED && planner != null) {
+            scheduleStep(planner);
         }
+    }
+
+    /** Keeps the steps before the next update from freeing more than was asked for. */
+    private synchronized void reduceExcess(long freedBytes) {
+        keyspace.getTieredExcessBytes()
+                .ifPresent(bytes -> keyspace.setTieredExcessBytes(OptionalLong.of(Math.max(0, bytes - freedBytes))));
     }
 
     private void resumeCompactions() {

@@ -75,7 +75,7 @@ class TieredMergerTest {
         for (int group = 0; group < 8; group++) {
             flushFiles(LEVEL_0_FILE_COUNT, 2);
             List<String> expectedRows = fixture.readRows();
-            runStep(false);
+            runSteps(false);
             assertThat(rows.countLevel0Files()).isZero();
             assertThat(fixture.readRows()).hasSize(rowsById.size()).isEqualTo(expectedRows);
         }
@@ -94,12 +94,12 @@ class TieredMergerTest {
         List<String> expectedRows = fixture.readRows();
 
         for (int step = 0; step < 2 && listOccupiedLevels().size() > 1; step++) {
-            runStep(true);
+            runSteps(true);
         }
 
         assertThat(listOccupiedLevels()).containsExactly(LAST_LEVEL);
         assertThat(fixture.readRows()).isEqualTo(expectedRows);
-        runStep(true);
+        runSteps(true);
         assertThat(areCompactionsSuspended()).isTrue();
     }
 
@@ -110,11 +110,17 @@ class TieredMergerTest {
         flushAndMergeGroup();
         assertThat(ReplayThrottle.measureDelayFactor(store)).isZero();
 
-        merger.updateKeyspace(false, 3 * baseLevelBytes);
-        assertThat(ReplayThrottle.measureDelayFactor(store)).isEqualTo(2);
-        merger.updateKeyspace(false, 100 * baseLevelBytes);
-        assertThat(ReplayThrottle.measureDelayFactor(store)).isEqualTo(ReplayThrottle.MAX_DELAY_FACTOR);
-        runStep(false);
+        CompletableFuture<Void> release = new CompletableFuture<>();
+        store.getMaintenance().scheduleMerge(rows, release::join);
+        try {
+            merger.updateKeyspace(false, 3 * baseLevelBytes);
+            assertThat(ReplayThrottle.measureDelayFactor(store)).isEqualTo(2);
+            merger.updateKeyspace(false, 100 * baseLevelBytes);
+            assertThat(ReplayThrottle.measureDelayFactor(store)).isEqualTo(ReplayThrottle.MAX_DELAY_FACTOR);
+        } finally {
+            release.complete(null);
+        }
+        runSteps(false);
         assertThat(ReplayThrottle.measureDelayFactor(store)).isZero();
 
         flushFiles(ReplayThrottle.MAX_UNDELAYED_LEVEL_0_FILE_COUNT + 8, 2);
@@ -140,7 +146,7 @@ class TieredMergerTest {
 
             for (int update = 0; update < 3; update++) {
                 deferral.updateKeyspaces(isDiskAlmostFull ? 0 : Long.MAX_VALUE);
-                waitForStep();
+                waitForSteps();
             }
 
             assertThat(listOccupiedLevels())
@@ -187,7 +193,7 @@ class TieredMergerTest {
         RocksOptions options = fixture.getStore().getGeneration().database().getOptions();
         flushFiles(LEVEL_0_FILE_COUNT, 2);
         options.setTotalFileLimit(0);
-        runStep(false);
+        runSteps(false);
         assertThat(rows.countLevel0Files()).isEqualTo(LEVEL_0_FILE_COUNT);
 
         options.removeTotalFileLimit();
@@ -241,18 +247,21 @@ class TieredMergerTest {
         // Each group has other rows, so that a merged level is as large as its inputs.
         changeRows(2 + flushCount * 20, 100, false);
         flushFiles(LEVEL_0_FILE_COUNT, 2);
-        runStep(false);
+        runSteps(false);
     }
 
-    private void runStep(boolean mustReclaim) {
+    private void runSteps(boolean mustReclaim) {
         merger.updateKeyspace(false, mustReclaim ? 1 : 0);
-        waitForStep();
+        waitForSteps();
     }
 
-    private void waitForStep() {
-        CompletableFuture<Void> stepEnd = new CompletableFuture<>();
-        fixture.getStore().getMaintenance().scheduleMerge(rows, () -> stepEnd.complete(null));
-        stepEnd.join();
+    /** Each step schedules the next, and no test needs this many. */
+    private void waitForSteps() {
+        for (int step = 0; step < 20; step++) {
+            CompletableFuture<Void> stepEnd = new CompletableFuture<>();
+            fixture.getStore().getMaintenance().scheduleMerge(rows, () -> stepEnd.complete(null));
+            stepEnd.join();
+        }
     }
 
     private List<Integer> listOccupiedLevels() {
