@@ -105,6 +105,7 @@ class ImportFailureIT {
                 "CREATE TABLE app.places (id INT PRIMARY KEY, location POINT)",
                 "CREATE TABLE app.old (id INT PRIMARY KEY) ENGINE=MyISAM",
                 "CREATE TABLE app.moods (mood ENUM('😀') PRIMARY KEY)",
+                "CREATE TABLE app.accents (accent ENUM(x'c3a9') CHARSET ascii PRIMARY KEY)",
                 "CREATE TABLE app.checked (a TEXT CHECK (a <> '😀'))",
                 "CREATE TABLE app.computed (a TEXT CHARSET latin1, b TEXT AS (CONCAT(a, 'é')))",
                 "CREATE TABLE app.defaults (a TEXT DEFAULT ('😀'))",
@@ -116,7 +117,7 @@ class ImportFailureIT {
         executeOn(
                 SOURCE,
                 "SET GLOBAL binlog_row_image = FULL",
-                "DROP TABLE app.child, app.places, app.old, app.moods, app.checked, app.computed, app.defaults");
+                "DROP TABLE app.child, app.places, app.old, app.moods, app.accents, app.checked, app.computed, app.defaults");
 
         assertThat(readOutput(refusal.assertExitCode(3)))
                 .contains(
@@ -124,6 +125,7 @@ class ImportFailureIT {
                         "table places",
                         "table old",
                         "table moods",
+                        "table accents",
                         "table checked",
                         "table computed",
                         "table defaults",
@@ -588,6 +590,26 @@ class ImportFailureIT {
 
         app.completeImport(SOURCE).assertExitCode(0);
         app.assertSameTables(SOURCE);
+    }
+
+    @Test
+    void keepsColumnWithoutDefault() throws Exception {
+        executeOn(
+                SOURCE,
+                "CREATE TABLE app.notes (id INT PRIMARY KEY, n INT DEFAULT 1, other INT, body TEXT, doc JSON,"
+                        + " changed TIMESTAMP NULL ON UPDATE CURRENT_TIMESTAMP, twice INT AS (2 * other), KEY (n))",
+                "ALTER TABLE app.notes ALTER n DROP DEFAULT",
+                "INSERT INTO app.notes (id, n) VALUES (1, NULL)");
+        startAndFollow();
+        app.completeImport(SOURCE).assertExitCode(0);
+
+        try (Connection target = CLUSTER.connectToPrimary("g1")) {
+            executeSql(target, "INSERT INTO app.notes (id, n) VALUES (2, NULL)");
+            assertThatThrownBy(() -> executeSql(target, "INSERT INTO app.notes (id) VALUES (3)"))
+                    .isInstanceOfSatisfying(
+                            SQLException.class,
+                            e -> assertThat(e.getErrorCode()).isEqualTo(1364));
+        }
     }
 
     @Test

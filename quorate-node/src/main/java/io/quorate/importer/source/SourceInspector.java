@@ -322,10 +322,12 @@ public final class SourceInspector {
         SourceTable table = new SourceTable(database, statement);
 
         for (Column column : table.getColumns()) {
-            if (column.type().collation().getCharacterSet() == CharacterSet.UTF8MB4
+            CharacterSet charset = column.type().collation().getCharacterSet();
+            if ((charset == CharacterSet.UTF8MB4 || charset == CharacterSet.ASCII)
                     && column.type().enumValues().stream().anyMatch(label -> label.contains("?"))) {
                 errors.add("a label of column " + column.name()
-                        + " has '?', which MySQL also prints for any 4-byte character");
+                        + " has '?', which MySQL also prints for "
+                        + (charset == CharacterSet.ASCII ? "any byte above 0x7F" : "any 4-byte character"));
             }
         }
         if (statement.contains("?") && hasAlteredExpression(table.getDefinition())) {

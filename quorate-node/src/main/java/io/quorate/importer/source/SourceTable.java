@@ -51,7 +51,7 @@ public final class SourceTable {
         this.precedingGtids = precedingGtids == null ? null : new GtidSet(precedingGtids);
         this.jsonAsText = jsonAsText;
         CreateTable create = (CreateTable) DdlParser.parseStatement(statement, database);
-        definition = create.buildDefinition(Collation.DEFAULT, ZoneOffset.UTC);
+        definition = create.restoreDroppedDefaults(create.buildDefinition(Collation.DEFAULT, ZoneOffset.UTC));
         autoIncrement = create.clauses().getAutoIncrement();
         columns = definition.declaredColumns();
         rowCodec = new RowCodec(definition);

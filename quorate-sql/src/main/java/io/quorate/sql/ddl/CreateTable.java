@@ -9,6 +9,7 @@ import io.quorate.schema.ColumnDefault;
 import io.quorate.schema.IndexDefinition;
 import io.quorate.schema.RowIdColumn;
 import io.quorate.schema.TableDefinition;
+import io.quorate.schema.TypeKind;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -41,6 +42,26 @@ public record CreateTable(TableName table, boolean ifNotExists, TableClauses cla
             throw TableValidator.createInvisibleKeyError();
         }
         return ForeignKeyListEditor.createKeys(CheckListEditor.createChecks(definition, clauses), clauses);
+    }
+
+    /**
+     * Returns {@code definition}, a result of {@link #buildDefinition}, for a statement that SHOW CREATE TABLE has printed. That has
+     * DEFAULT NULL for a nullable column unless its default was dropped, or it is a TEXT or BLOB.
+     */
+    public TableDefinition restoreDroppedDefaults(TableDefinition definition) {
+        List<Column> columns = new ArrayList<>(definition.columns());
+        for (TableClause.AddColumn clause : clauses.listAll(TableClause.AddColumn.class)) {
+            int position = definition.findColumnPosition(clause.column().name());
+            Column column = columns.get(position);
+            TypeKind kind = column.type().kind();
+            if (clause.column().defaultValue() == null
+                    && column.defaultValue() instanceof ColumnDefault.None
+                    && column.nullable()
+                    && !(kind.isString() && kind.isLargeObject())) {
+                columns.set(position, column.withDefault(new ColumnDefault.Dropped()));
+            }
+        }
+        return definition.withColumns(columns);
     }
 
     /** Returns {@code definition}, a result of {@link #buildDefinition}, with only the expressions that select version 2. */
