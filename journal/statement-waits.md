@@ -26,7 +26,7 @@ the two together: each lost a row or overwrote a committed value, without any fa
 1. `seesCommitOfRowLockHolder`, `seesWriteThatWasAcknowledgedDuringWait`. A snapshot that follows a lock waits until the pending commits of the lock's holders are acknowledged, and then for
    the visibility barrier. It skips both if it ends with the statement and no table that it reads has an unapplied commit. A write without a snapshot never waits: `writesHotRowBeforeApply`.
 2. `seesCommitOfRowLockHolder`, `keepsLocksOfRestartedAutocommitStatement`, `keepsSnapshotOfEarlierStatement`. The check follows the selection of the rows, so nothing is written or sent.
-   The locks stay, so the next attempt waits only for other rows. After four restarts, or an irreversible effect, the reads are as old as MySQL's.
+   The locks stay, so the next attempt waits only for other rows. After four restarts, or an irreversible effect, it only [rechecks its rows](bugs/bug-sleeping-statement-uses-outdated-subquery.md), and its other reads are as old as MySQL's.
 3. `findsRowsThatFollowHashTable`, `joinsRowOnceThatWasWrittenDuringBuildOfHashTable`. See `HashTableChanges`.
 4. `generatesNewConsecutiveIdsIfOneIsTakenDuringWait`, `generatesNewIdIfItIsTakenDuringDiskRead`, `reportsTakenIdInStatementThatCannotRestart`.
 5. `seesLastWriteUnderTableLock`.

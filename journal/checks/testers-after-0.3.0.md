@@ -41,14 +41,14 @@ The fix of `child-insert-locks-whole-parent-row` was undone afterwards. The scri
 
 ## Leads
 
-Seen once or read, and not fixed:
+Seen once or read, and not fixed. [Others](leads-wrong-answers.md) are settled.
 
-- A join's `DELETE` whose cascade reaches the joined table deleted two rows where MySQL deleted one. At a column's maximum an upsert repeats that id, as in MySQL.
-- `ENUM` and `SET` columns against numeric subqueries match other rows than in MySQL. `MIN` of a `BIT` over a window returns bytes. A JSON literal's invalid byte becomes U+FFFD, and a key above 50,000 characters gets 3140.
+- At a column's maximum an upsert repeats its id, as in MySQL.
+- A JSON key above 50,000 characters gets 3140.
 - A `UNION ... LIMIT 1` of locking branches locks fewer rows than MySQL. A restarted statement keeps the locks of its first attempt. A dropped child's parent stays locked.
-- An import turns a column without a default into `DEFAULT NULL`, and a non-ASCII label of an `ascii` `ENUM` into `?`.
+- An import turns a `TEXT` or `BLOB` column without a default into `DEFAULT NULL`.
 - An admin's `mysqldump --single-transaction` fails after `SET DEFAULT` or `ADD KEY` on a table that it has not reached.
-- `ADD FOREIGN KEY` under `foreign_key_checks=0` holds no parent. The check compares no `AUTO_INCREMENT` counters.
+- The check compares no `AUTO_INCREMENT` counters.
 - `node remove` of a node that the file has moved removes nothing.
 - A clock conflict that is seen during an outage of the archive is lost at a failover.
 - `MODIFY ... JSON` accepts the number `0e400`, at which a replica stops. `SHOW MIGRATIONS` takes seconds with very large definitions.

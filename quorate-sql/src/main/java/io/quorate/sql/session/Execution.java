@@ -409,7 +409,7 @@ final class Execution implements ExecutionContext, StatementContext {
 
     @Override
     public boolean hasOutdatedCache() {
-        return runner.validator.hasOutdatedCache(this);
+        return runner.validator.hasOutdatedCache();
     }
 
     @Override

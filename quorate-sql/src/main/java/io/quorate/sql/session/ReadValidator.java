@@ -136,7 +136,7 @@ final class ReadValidator {
     }
 
     /** A statement that cannot restart rechecks its rows instead, like a last attempt. */
-    boolean hasOutdatedCache(Execution execution) {
+    boolean hasOutdatedCache() {
         return watchesByTableId != null && watchesByTableId.values().stream().anyMatch(WriteWatch::hasWrites);
     }
 
