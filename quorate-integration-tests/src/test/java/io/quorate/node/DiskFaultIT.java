@@ -72,6 +72,8 @@ class DiskFaultIT {
         primary = CLUSTER.waitForPrimary(GROUP);
         replicas = CLUSTER.listReplicas(GROUP);
         faultyNode = replicas.getFirst();
+        // A lagging replica would lack the table, or have that of the previous test.
+        replicas.forEach(id -> CLUSTER.waitUntilApplied(GROUP, id));
     }
 
     @AfterEach
@@ -146,7 +148,6 @@ class DiskFaultIT {
     void damageFoundByReadIsRepairedFromPeersWithoutRestart(boolean onPrimary) throws Exception {
         // RocksDB may rewrite a file at any time unless an older one has the same keys. This flush creates the older
         // one.
-        waitUntil(faultyNode + " has the first rows", () -> countRows(faultyNode) == acknowledgedRowCount);
         CLUSTER.getProcess(faultyNode).stop();
         CLUSTER.startProcess(faultyNode);
         CLUSTER.waitUntilHealthy(GROUP);

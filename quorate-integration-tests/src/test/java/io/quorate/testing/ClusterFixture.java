@@ -11,6 +11,7 @@ import io.quorate.cluster.GroupConfig;
 import io.quorate.cluster.MemoryProfile;
 import io.quorate.cluster.NodeConfig;
 import io.quorate.cluster.admin.GroupView;
+import io.quorate.cluster.admin.NodeStatus;
 import io.quorate.cluster.local.LaunchOptions;
 import io.quorate.cluster.local.LocalCluster;
 import io.quorate.cluster.local.LocalProcess;
@@ -29,6 +30,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.extension.AfterAllCallback;
@@ -155,6 +157,21 @@ public final class ClusterFixture
     /** Waits until every member of {@code group} is verified and serves. */
     public void waitUntilHealthy(String group) {
         waitUntil(group + " is healthy", () -> readGroup(group).isHealthy());
+    }
+
+    /** Waits until {@code nodeId} has applied every entry that {@code group} has committed before this call. */
+    public void waitUntilApplied(String group, String nodeId) {
+        long commitIndex = Polling.waitForValue(
+                        group + " has a primary", () -> readGroup(group).findPrimaryStatus(), Optional::isPresent)
+                .orElseThrow()
+                .commitIndex();
+        Polling.waitForValue(
+                nodeId + " has applied index=" + commitIndex,
+                () -> readGroup(group).listStatuses().stream()
+                        .filter(status -> status.id().equals(nodeId))
+                        .map(NodeStatus::appliedIndex)
+                        .findFirst(),
+                appliedIndex -> appliedIndex.orElse(-1L) >= commitIndex);
     }
 
     /** Returns the value of a metric without labels. */

@@ -60,7 +60,7 @@ class DirectoryLayoutIT {
         damage.truncateIndexes(damagedNode, "items", 100, 0, 1, 2);
         waitUntil("the node is repaired from a snapshot", () -> {
             boolean isConsistent = cluster.runCommand("group", "check", GROUP).exitCode() == 0;
-            return isConsistent && table.readRows(damagedNode).size() == 5000;
+            return isConsistent && table.waitForFirstRead(damagedNode).size() == 5000;
         });
         cluster.runJsonCommand(
                 "backup", "create", GROUP, outputDirectory.resolve("backup").toString());

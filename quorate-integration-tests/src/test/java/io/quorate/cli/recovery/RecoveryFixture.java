@@ -144,6 +144,8 @@ final class RecoveryFixture {
     void waitForRowsOnEveryMember(List<String> expectedRows) {
         cluster.waitUntilHealthy(GROUP);
         for (String id : listVoterIds()) {
+            // A lagging replica may lack the table.
+            cluster.waitUntilApplied(GROUP, id);
             Polling.waitUntil(id + " has the expected rows", () -> readRows(id).equals(expectedRows));
         }
     }
