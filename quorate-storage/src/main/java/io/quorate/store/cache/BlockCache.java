@@ -1,7 +1,10 @@
 package io.quorate.store.cache;
 
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+
 import io.quorate.base.ByteWriter;
 import io.quorate.platform.NativeMemory;
+import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
@@ -58,10 +61,21 @@ public final class BlockCache implements AutoCloseable {
         return selectShard(hash).prefetchSlot(hash);
     }
 
-    /** Like {@link #prefetchSlot}, for what {@link #copyLine} reads. */
-    public long prefetchLine(long id, int offset) {
+    /** Returns the location for {@link #prefetchLines} of what {@link #copyLine} reads. */
+    public long locateLine(long id, int offset) {
         long hash = computeHash(id);
-        return selectShard(hash).prefetchLine(id, hash, offset);
+        return selectShard(hash).locateByte(id, hash, offset)
+                - memory.getSegment().address();
+    }
+
+    /** Like {@link #prefetchSlot}. The loop is so short that the processor starts all of its loads together. */
+    public long prefetchLines(long[] locations, int count) {
+        MemorySegment segment = memory.getSegment();
+        long bits = 0;
+        for (int i = 0; i < count; i++) {
+            bits += segment.get(JAVA_BYTE, locations[i]);
+        }
+        return bits;
     }
 
     /** Returns whether the block is cached, which counts as a use. */

@@ -1,6 +1,5 @@
 package io.quorate.store.cache;
 
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
@@ -91,9 +90,10 @@ final class BlockShard {
         return buckets.get(JAVA_LONG, getBucketOffset(hash));
     }
 
-    long prefetchLine(long id, long hash, int offset) {
+    /** Returns the address of a byte in the ring, which is arbitrary unless the block is cached. */
+    long locateByte(long id, long hash, int offset) {
         long slot = offset < maxBlockBytes ? findSlot(id, hash) : NO_SLOT;
-        return slot == NO_SLOT ? 0 : ring.get(JAVA_BYTE, findStart(slot) + Integer.BYTES + offset);
+        return ring.address() + (slot == NO_SLOT ? 0 : findStart(slot) + Integer.BYTES + offset);
     }
 
     boolean hasBlock(long id, long hash) {

@@ -67,9 +67,9 @@ final class FilterPartition {
         return probeLine(line, 0, probeCount, hash) ? Probe.MAY_CONTAIN : Probe.ABSENT;
     }
 
-    /** Loads what {@link #probeCache} will read, like {@link BlockCache#prefetchLine}. */
-    static long prefetchLine(BlockCache cache, long id, int storedLength, long hash) {
-        return cache.prefetchLine(id, selectLine(storedLength, hash));
+    /** Returns the {@link BlockCache#locateLine location} of what {@link #probeCache} will read. */
+    static long locateLine(BlockCache cache, long id, int storedLength, long hash) {
+        return cache.locateLine(id, selectLine(storedLength, hash));
     }
 
     /** The partition is at the start of {@code array}. */

@@ -52,16 +52,17 @@ public final class RunFilter {
     }
 
     private long prefetchLines(FilterDirectory[] directories, FileQuery query) {
-        long bits = 0;
+        long[] locations = new long[entries.length];
+        int count = 0;
         for (int run = 0; run < entries.length; run++) {
             if (entries[run] >= 0) {
-                bits += FilterPartition.prefetchLine(
+                locations[count++] = FilterPartition.locateLine(
                         query.cache(),
                         directories[run].getPartitionId(entries[run]),
                         directories[run].getPartitionLength(entries[run]),
                         query.filterHash());
             }
         }
-        return bits;
+        return query.cache().prefetchLines(locations, count);
     }
 }

@@ -72,7 +72,7 @@ class BlockCacheTest {
             int id = random.nextInt(16);
             int offset = random.nextInt(40) * line.length;
             byte[] block = createBlock(id);
-            var _ = cache.prefetchSlot(id) + cache.prefetchLine(id, offset);
+            var _ = cache.prefetchSlot(id) + cache.prefetchLines(new long[] {cache.locateLine(id, offset)}, 1);
             int tag = cache.copyLine(id, offset, line);
             if (tag == BlockCache.NOT_CACHED) {
                 cache.offerBlock(id, block, 0, block.length, id);
