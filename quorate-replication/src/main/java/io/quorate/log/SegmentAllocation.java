@@ -25,14 +25,17 @@ enum SegmentAllocation {
     }
 
     static SegmentAllocation selectForHost(String kernelRelease, Journal journal) {
-        Matcher version = MAJOR_VERSION.matcher(kernelRelease);
-        boolean syncsExtents =
-                version.lookingAt() && Integer.parseInt(version.group(1)) >= MIN_KERNEL_VERSION_WITHOUT_JOURNAL;
+        boolean syncsExtents = syncsInodesWithoutJournal(kernelRelease);
         return switch (journal) {
             case PRESENT -> FOR_LARGE_SYNCS;
             case UNKNOWN -> syncsExtents ? FOR_LARGE_SYNCS : NEVER;
             case ABSENT -> syncsExtents ? ALWAYS : NEVER;
         };
+    }
+
+    static boolean syncsInodesWithoutJournal(String kernelRelease) {
+        Matcher version = MAJOR_VERSION.matcher(kernelRelease);
+        return version.lookingAt() && Integer.parseInt(version.group(1)) >= MIN_KERNEL_VERSION_WITHOUT_JOURNAL;
     }
 
     boolean appliesTo(boolean areSyncsLarge) {

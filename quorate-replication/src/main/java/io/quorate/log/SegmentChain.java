@@ -28,6 +28,7 @@ final class SegmentChain implements Closeable {
     private final int segmentBytes;
     private final SegmentPool pool;
     private final SpaceWaiter spaceWaiter;
+    private final InodeWriter inodeWriter;
     private final SecureRandom random = new SecureRandom();
     private final SegmentWriter.Buffers buffers = SegmentWriter.Buffers.allocate();
     private final List<LogEntry> controlEntries;
@@ -42,7 +43,11 @@ final class SegmentChain implements Closeable {
         this.opener = opener;
         this.segmentBytes = segmentBytes;
         this.spaceWaiter = spaceWaiter;
-        pool = new SegmentPool(opener, directory, segmentBytes, SegmentAllocation.selectForDirectory(directory));
+        inodeWriter = InodeWriter.selectForDirectory(directory);
+        // The state file may be new, and the last segment may have grown just before a crash.
+        inodeWriter.writeInodes();
+        pool = new SegmentPool(
+                opener, directory, segmentBytes, SegmentAllocation.selectForDirectory(directory), inodeWriter);
         segments = List.copyOf(scan.getSegments());
         controlEntries = new ArrayList<>(scan.getControlEntries());
         highestSequence = scan.getHighestSequence();
@@ -51,7 +56,8 @@ final class SegmentChain implements Closeable {
             rewriteBlocks(segments.getLast().getPath(), scan.getSyncedOffset(), scan.getEndOffset());
         }
         if (scan.isAppendable()) {
-            writer = new SegmentWriter(opener, segments.getLast(), scan.getEndOffset(), buffers, spaceWaiter);
+            writer = new SegmentWriter(
+                    opener, segments.getLast(), scan.getEndOffset(), buffers, spaceWaiter, inodeWriter);
         } else {
             pool.prewriteFile(0);
             writer = createSegment();
@@ -178,7 +184,7 @@ final class SegmentChain implements Closeable {
         long previousSequence = segments.isEmpty() ? 0 : segments.getLast().getSequence();
         Frame.Header header = new Frame.Header(++highestSequence, previousSequence, lastIndex + 1, controlEntries);
         Segment segment = new Segment(pool.takeFile(spaceWaiter), random.nextLong(), header);
-        SegmentWriter segmentWriter = new SegmentWriter(opener, segment, 0, buffers, spaceWaiter);
+        SegmentWriter segmentWriter = new SegmentWriter(opener, segment, 0, buffers, spaceWaiter, inodeWriter);
         segmentWriter.appendFrame(header, FrameCodec.getEncodedSize(header));
         segmentWriter.syncFrames();
         segments = Stream.concat(segments.stream(), Stream.of(segment)).toList();

@@ -41,6 +41,7 @@ final class SegmentPool implements AutoCloseable {
     private final Path directory;
     private final int segmentBytes;
     private final SegmentAllocation allocation;
+    private final InodeWriter inodeWriter;
     private final BlockingQueue<Path> freeFiles = new ArrayBlockingQueue<>(MAX_FREE_FILE_COUNT);
     private final ExecutorService executor = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("log-prewriter").daemon().factory());
@@ -52,7 +53,13 @@ final class SegmentPool implements AutoCloseable {
     /** Confined to the thread that takes files. */
     private long lastTakeNanos = System.nanoTime();
 
-    SegmentPool(FileOpener opener, Path directory, int segmentBytes, SegmentAllocation allocation) {
+    SegmentPool(
+            FileOpener opener,
+            Path directory,
+            int segmentBytes,
+            SegmentAllocation allocation,
+            InodeWriter inodeWriter) {
+        this.inodeWriter = inodeWriter;
         this.allocation = allocation;
         this.opener = opener;
         this.directory = directory;
@@ -115,6 +122,7 @@ final class SegmentPool implements AutoCloseable {
             if (!allocation.appliesTo(areSyncsLarge) || !FileAllocation.tryAllocate(path, segmentBytes)) {
                 writeZeros(channel, durationNanos);
             }
+            inodeWriter.writeInodes();
             channel.force(true);
             opener.syncDirectory(directory);
             if (freeFiles.offer(path)) {

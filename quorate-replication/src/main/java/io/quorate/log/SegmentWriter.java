@@ -27,14 +27,24 @@ final class SegmentWriter implements Closeable {
     private final ByteBuffer frameBuffer;
     private final ByteBuffer blocks;
     private final SpaceWaiter spaceWaiter;
+    private final InodeWriter inodeWriter;
+    private long durableFileBytes;
     private long blocksOffset;
     private long syncedOffset;
     private long syncedBytes;
     private long syncCount;
 
     /** Continues {@code segment} at {@code offset}. What precedes it must be durable. */
-    SegmentWriter(FileOpener opener, Segment segment, long offset, Buffers buffers, SpaceWaiter spaceWaiter)
+    SegmentWriter(
+            FileOpener opener,
+            Segment segment,
+            long offset,
+            Buffers buffers,
+            SpaceWaiter spaceWaiter,
+            InodeWriter inodeWriter)
             throws IOException {
+        this.inodeWriter = inodeWriter;
+        durableFileBytes = segment.getFileBytes();
         this.segment = segment;
         this.spaceWaiter = spaceWaiter;
         frameBuffer = buffers.frame();
@@ -82,6 +92,10 @@ final class SegmentWriter implements Closeable {
     void syncFrames() throws IOException {
         if (syncedOffset < getOffset()) {
             writeBlocks();
+            if (getOffset() > durableFileBytes) {
+                inodeWriter.writeInodes();
+                durableFileBytes = DirectIo.getBlockStart(getOffset() + DirectIo.BLOCK_BYTES - 1);
+            }
             channel.force(false);
             syncedBytes += getOffset() - syncedOffset;
             syncCount++;

@@ -51,7 +51,8 @@ final class SegmentPoolTest {
 
     private long measurePrewrittenBytes(SegmentAllocation allocation, int bytesPerSync) throws IOException {
         Path poolDirectory = Files.createDirectory(directory.resolve("pool"));
-        try (SegmentPool pool = new SegmentPool(FileOpener.DEFAULT, poolDirectory, SEGMENT_BYTES, allocation)) {
+        try (SegmentPool pool =
+                new SegmentPool(FileOpener.DEFAULT, poolDirectory, SEGMENT_BYTES, allocation, InodeWriter.NONE)) {
             pool.setBytesPerSync(bytesPerSync);
             long startBytes = readThreadWrittenBytes();
             pool.prewriteFile(0);
