@@ -16,7 +16,7 @@ compares that range.
 Without its fix, the backup was created. The other two tests cover only the schedule. In one run on five processes, a table that was emptied in the middle of
 a pass over 2.4 million rows was found 11 s after a promotion, and one that was emptied at the start of a build after 6 minutes.
 
-A backup can still miss damage if the damaged rows are overwritten or repaired before the second pass. If that pass is incomplete, the backup is
+A backup can [still miss damage](bug-backup-keeps-overwritten-damage.md) if the damaged rows are overwritten before the second pass. If that pass is incomplete, the backup is
 [not confirmed](bug-backup-confirmed-without-second-check.md).
 
 **Changes to a stopped node.** RocksDB locks a running store, so a change with valid checksums needs a stopped node or a defect in the process.

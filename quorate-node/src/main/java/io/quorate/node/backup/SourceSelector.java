@@ -3,7 +3,10 @@ package io.quorate.node.backup;
 import io.quorate.base.Deadline;
 import io.quorate.base.OperationException;
 import io.quorate.cluster.admin.ClusterClient;
+import io.quorate.cluster.admin.Empty;
+import io.quorate.cluster.admin.GroupEvent;
 import io.quorate.cluster.admin.GroupView;
+import io.quorate.cluster.admin.NodeApi;
 import io.quorate.cluster.admin.NodeStatus;
 import io.quorate.cluster.admin.check.CheckReport;
 import io.quorate.cluster.admin.check.GroupCheck;
@@ -97,13 +100,26 @@ final class SourceSelector {
                     return CheckReport.Result.INCONSISTENT;
                 }
                 if (report.isConfirmed(id)) {
-                    return CheckReport.Result.CONSISTENT;
+                    return wasQuarantined(source) ? CheckReport.Result.INCONSISTENT : CheckReport.Result.CONSISTENT;
                 }
             }
         } catch (OperationException e) {
             request.diagnostics().accept("warning: " + OperationException.describeCause(e));
         }
         return CheckReport.Result.INCOMPLETE;
+    }
+
+    /** Another check may have found a difference that the copy has, and the repair has since removed it from {@code source}. */
+    private boolean wasQuarantined(BackupSource source) {
+        return client
+                .getAdminClient()
+                .call(source.member().httpAddress(), NodeApi.EVENTS, Empty.INSTANCE, RESTART_TIMEOUT)
+                .events()
+                .stream()
+                .anyMatch(event -> event.type() == GroupEvent.Type.QUARANTINE
+                        && event.subject().equals(source.member().id())
+                        && event.logIndex() > source.minimumIndex()
+                        && !event.cause().equals(GroupEvent.CORRUPT_FILE_CAUSE));
     }
 
     private OptionalLong waitForAcknowledgedIndex() {
