@@ -42,6 +42,7 @@ which removes the first two steps.
 - **The hold still lasts until the earlier writers have ended,** because their pending rows have the old layout.
 - **The limit of 500 ms ends with the append.** So the primary first checks that its writes are applied within 100 ms, and waits for large transactions as before.
 - **The cost:** if the primary's own build fails verification during the hold, the cut-over is committed anyway, and the primary steps down like a left-out node.
+  The check only narrows that window, because a build can also fail just after it. No write is lost, and a conflict-free `RowConverter` has no step that rejects a row.
 - **Rejected:** releasing the writes when the entry is appended. Statements would need the new layout's keyspaces and caches before apply has published them.
 
 Commit 16dd2063 has the trace, and a switch between the two ways. At peak load on one machine, with a million rows and **one run each**, the gap was 21.7 ms with the check and 11.9 ms without.

@@ -11,5 +11,7 @@ The errors of that run were not kept, so this cause comes from the code and a un
 **Cost.** After a shorter pause, a former primary serves rows of that age while it catches up, as any replica does.
 
 **Not changed.** After an absence of over 3 s, a node still serves reads until it learns what it has missed, and then refuses them briefly. It cannot tell earlier whether the group has committed anything.
+That is within the promise of 30 s. In one run under writes, a replica that was paused for 10 s served its old count for 0.28 s, and never a lower one; after 35 s its first answer was error 1290.
+A read lease of 3 s would end it, but also every read during a longer stall of the replication thread.
 
 **Tests.** `ReadGateTest.countsOnlyThePauseOfAFormerPrimaryAsAbsence` fails without the fix. One benchmark run of five faults with it was valid.

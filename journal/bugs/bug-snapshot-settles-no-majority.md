@@ -14,7 +14,7 @@ Refusing the snapshot was rejected, because the group could not replace a lost v
 **Cost.** Three nodes of five that a tool has changed wait for `group repair`; they were repaired automatically. So does one changed node, if too few voters ran
 at its first comparison. A new node serves the unopened voter's copy, right or wrong, under the alert.
 
-**Limit.** If snapshots give the damaged copy a majority of all voters before any comparison, it wins, as it does without a tool.
+Snapshots could still give the damaged copy a majority of all voters, which is [fixed below](#snapshots-that-confirm-each-other).
 
 **Tests.** `letsNoSingleUnopenedVoterWinOrLose` and `overrulesNoDisputedNode` in `RangeVerdictTest`. `ExternalChangeIT.keepsUnchangedMinorityInServiceUntilRepair`
 replaces `repairsAChangedMajority`, which required two voters to overwrite three: the digests of this bug.
@@ -46,3 +46,18 @@ A voter that has lost its disk still gets a snapshot, which [counts as a copy](b
 **Tests.** `ExternalChangeTest.ignoresOpensWithoutWriteAfterCrashes` failed without the link. `ExternalChangeIT.repairsDamagedVoterIfEveryOtherWasOnlyOpened` replaces the expected failure in
 `RangeVerdictTest`, whose input stated that the four were suspect. The cases of `ExternalChangeTest` and `ExternalChangeIT` that need a suspect node with intact rows now delete an absent key instead of only opening.
 `RangeVerdictTest.overrulesNoDisputedNode` now has a finding that does not name the overruled nodes.
+
+A compaction cannot be excused either. It deletes the files that would show the earlier rows, and leaves the same evidence as `deleteFilesInRanges`. Four equal nodes that one tool has
+changed, beside one that it has not, are then the same observation whichever side is wrong. Serving neither side would stop the group after every harmful tool, so the untouched side serves, under an alert.
+
+## Snapshots that confirm each other
+
+**Symptom.** Two of five nodes lost their disks and copied a damaged one, while the two intact nodes lagged. When those returned, they were quarantined.
+
+**Cause.** A snapshot is no evidence until a third node has confirmed it, and the other snapshot counted as that node.
+
+**Fix.** `SnapshotGuard` needs two agreeing nodes that hold no unconfirmed snapshot, or every voter. The finding is then `no_majority`.
+
+**Cost.** While a voter stays down after a recovery, the copies of its source can remain unconfirmed. Damage to that source then waits for `group repair`.
+
+**Test.** `RepeatedCopyIT` failed without the fix.

@@ -53,6 +53,7 @@ public final class CheckService implements SnapshotInstaller.Guard, AutoCloseabl
                 context,
                 runner,
                 snapshotMarker,
+                damageMonitor.getExternalOpenGuard(),
                 () -> pacing.requestEarlyPass(context.store().getAppliedIndex()));
     }
 

@@ -6,11 +6,13 @@ import io.quorate.cluster.admin.check.CheckApi;
 import io.quorate.cluster.admin.check.CheckPass;
 import io.quorate.cluster.admin.check.ScanPosition;
 import io.quorate.node.eligibility.ConditionFlag;
+import io.quorate.replication.Member;
 import io.quorate.replication.NodeId;
 import io.quorate.store.GroupVersion;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,6 +38,7 @@ final class SnapshotGuard {
     private final CheckContext context;
     private final CheckRunner runner;
     private final SnapshotMarker marker;
+    private final ExternalOpenGuard originReader;
     private final Runnable passRequester;
     private final PeerService<Request, Response> service;
 
@@ -43,7 +46,13 @@ final class SnapshotGuard {
     private final AtomicLong uncomparedCount = new AtomicLong();
 
     /** {@code passRequester} runs on the primary after an unfinished comparison. */
-    SnapshotGuard(CheckContext context, CheckRunner runner, SnapshotMarker marker, Runnable passRequester) {
+    SnapshotGuard(
+            CheckContext context,
+            CheckRunner runner,
+            SnapshotMarker marker,
+            ExternalOpenGuard originReader,
+            Runnable passRequester) {
+        this.originReader = originReader;
         this.context = context;
         this.runner = runner;
         this.marker = marker;
@@ -106,7 +115,21 @@ final class SnapshotGuard {
         PassProgress progress = CheckState.readState(context.store()).progress();
         Set<String> coveredNodes =
                 context.listMembers(member -> progress.hasCovered(member.id().name(), snapshotIndex));
-        return coveredNodes.contains(context.getNodeName()) && coveredNodes.size() >= MIN_NODE_COUNT;
+        return isIndependentConfirmation(coveredNodes);
+    }
+
+    /**
+     * Returns whether the agreement of {@code nodes} confirms this node's tables. Unconfirmed snapshots may all be of one
+     * source, so they count only if no voter is left to disagree. Blocks.
+     */
+    private boolean isIndependentConfirmation(Set<String> nodes) {
+        if (!nodes.contains(context.getNodeName()) || nodes.size() < MIN_NODE_COUNT) {
+            return false;
+        }
+        return nodes.containsAll(context.listMembers(Member::voter))
+                || ExternalOpenGuard.selectNodes(originReader.fetchOrigins(nodes), origin -> !origin.unconfirmedCopy())
+                                .size()
+                        >= MIN_NODE_COUNT - 1;
     }
 
     /** Returns whether a third node has confirmed every range. A group with traffic compares only the first ranges. */
@@ -115,7 +138,8 @@ final class SnapshotGuard {
         Deadline deadline = Deadline.after(ComparisonLimit.TIMEOUT);
         int stepCount = 0;
         CheckPass pass = null;
-        boolean isConfirmed = true;
+        boolean isComplete = true;
+        Set<String> agreeingNodes = new TreeSet<>(context.listMembers(_ -> true));
         while (pass == null || !pass.isFinished()) {
             NodeId primary = context.replica().getRoleState().primary();
             long startNanos = System.nanoTime();
@@ -135,8 +159,8 @@ final class SnapshotGuard {
                 List<ScanPosition> next = remaining.stream()
                         .filter(position -> response.idle() || position.isAtFirstRange())
                         .toList();
-                isConfirmed &= next.size() == remaining.size()
-                        && response.ranges().stream().allMatch(this::isConfirmedByThirdNode);
+                isComplete &= next.size() == remaining.size();
+                response.ranges().forEach(range -> agreeingNodes.retainAll(range.confirmedNodes()));
                 pass = pass.advancePositions(next);
                 stepCount += response.ranges().isEmpty() ? 0 : 1;
                 if (response.ranges().isEmpty() && !pass.isFinished()) {
@@ -147,12 +171,7 @@ final class SnapshotGuard {
                 }
             }
         }
-        return isConfirmed;
-    }
-
-    private boolean isConfirmedByThirdNode(CheckApi.RangeResult range) {
-        return range.confirmedNodes().contains(context.getNodeName())
-                && range.confirmedNodes().size() >= MIN_NODE_COUNT;
+        return isComplete && isIndependentConfirmation(agreeingNodes);
     }
 
     private Response answerRequest(String receiver, Request request) {
