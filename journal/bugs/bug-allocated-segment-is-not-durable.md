@@ -31,7 +31,8 @@ Presumably background writeback marks the inode as clean during the write, and t
 
 **Fix.** On such a host, `InodeWriter` calls `syncfs` at the log's start, and before the sync of a segment that has grown, prewritten ones included. Other hosts make no new call.
 
-**Cost.** There, a log that outruns its prewriter waits for all modified data of its file system.
+**Cost.** There, a log that outruns its prewriter waits for all modified data of its file system. With the kernel's version faked, three nodes on a loop device wrote
+146 MB in 11.7 s instead of 7.3 s, in one run each on a loaded machine; the primary made 42 such calls for 383 syncs.
 
 **Limit.** The files of RocksDB and of builds have the same race, so the manual still asks for a journal. The log or a peer can replace a truncated table file, unless every node loses one whose entries are trimmed.
 

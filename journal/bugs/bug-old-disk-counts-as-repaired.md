@@ -12,7 +12,8 @@ acts as after another program's change: it serves after another pass. No message
 **Rejected.** A storage id in the entry: an old disk has the same one.
 
 **Cost.** One more pass for such a node, also if it restarts between its last digest and that entry, or is upgraded during a repair.
+My first version could so suspend the chosen node, which may be the only candidate. Its tables now count if they have applied the choice at its start.
 
 **Limit.** A member with a new name that replays the whole log gets the copy that the log gives, until a check compares it.
 
-**Test.** `MissedRepairIT`.
+**Tests.** `MissedRepairIT`, `ComparisonRecordTest`.

@@ -19,6 +19,7 @@ final class ComparisonRecord {
     private static final long NO_INDEX = -1;
 
     private final Path file;
+    private final long initialIndex;
     private final AtomicLong comparedIndex;
 
     /** Confined to the apply thread. */
@@ -27,6 +28,7 @@ final class ComparisonRecord {
     /** {@code appliedIndex} is that of the tables at the start, which is 0 if they were lost. */
     ComparisonRecord(Path dataDirectory, long appliedIndex) {
         file = dataDirectory.resolve("compared-index");
+        initialIndex = appliedIndex;
         if (appliedIndex == 0) {
             Directories.deleteRecursively(file);
         }
@@ -56,7 +58,8 @@ final class ComparisonRecord {
                 || !state.progress().hasCovered(node, reference.logIndex())) {
             return true;
         }
-        long index = comparedIndex.get();
+        // The chosen node may be the only one that can be promoted, so a restart alone must not suspend it.
+        long index = Math.max(comparedIndex.get(), node.equals(state.getReferenceNode()) ? initialIndex : NO_INDEX);
         if (index < reference.logIndex()) {
             return false;
         }
