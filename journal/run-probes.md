@@ -40,3 +40,8 @@ if each is below a 2,048th of its size. Keys of about 80 bytes exceed that by ou
 - The directory compares eight bytes. Where they equal a partition's bound, as for a large tenant in a key `(tenant, id)`, the run is probed by its cursor.
 - **A scan still visits every run.** With an index in 17 runs, a request of the mix took 1.6 disk reads instead of 1.3, and with 27 runs 2.0. With 100, the replicas served under a third of the load.
   A filter of prefixes would need their length for each index, and either an option that changes all of RocksDB's iterators or a second pass over each file. It was not built; in a leveled tree all seeks are 3% of the time.
+
+## Tests
+
+`ManyRunsLookupTest` compares lookups in 14 runs with RocksDB, and `LookupPropertyTest` passed 24 seeds. Each of these mutations failed a test: trusting a bound that equals the key's first eight bytes,
+leaving a large root on the disk, and losing the number of probes when a block is renewed. The test of the large root also showed that the first version had compared the root's compressed length with the limit for small ones, and so kept some in neither way.
