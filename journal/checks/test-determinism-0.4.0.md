@@ -23,3 +23,22 @@ the older rollouts with it, `g2` cannot start. A fast machine submits the rollou
 
 **Change.** No order is promised without canaries, so the test gives its two roles to the groups in the order in which they start. It passed twice with the slow review.
 The class also waits until a group has the migration before it takes a backup, because a rollout reports `running` from the admission.
+
+## The search for other races
+
+The new tests were read, and then repeated with one of these changes each. Starvation alone found nothing; delaying one kind of background work did.
+
+| Change | Runs of classes | Failed |
+|---|---|---|
+| Two to eight cores, at a load average of 60 to 180 on 32; for the first integration tests also up to 6 ms, and rarely 120 ms, for each fsync | About 120 | None |
+| Periodic tasks up to five times as rare, and no fsync | 17 integration tests | None |
+| Up to 250 ms for each fsync of a compaction, and 30 ms for one of a flush, by a preloaded library | About 60 | The three below |
+
+- `SnapshotTransferTest` expected a file to survive a flush that starts a compaction. Its source now has no compactions.
+- `TreeShapeTest.opensFewFilesAtAStart` counted the files that a compaction opens at the start. It now closes the store without a backlog.
+- `LookupFallbackTest` disabled compactions while one was running, whose output then escaped the damage. It now waits for that one.
+- By reading: `ApplyAfterDamageTest` could damage a file that was being rewritten. `DiskFaultIT`, `RecoveryFixture` and `DirectoryLayoutIT` read a replica that might not have the table yet, or not serve.
+
+No assertion changed. A timeout of `Polling` now names its line and last value, and the summary of `bin/test` has the last error of up to three processes.
+
+**Remaining.** `BackupFaultIT.quarantinesSourceWhoseCachedBlockIsCorruptOnDisk` and `CompactionDamageIT` damage a file of a running node, which a rewrite could replace. Both passed with slow compactions.

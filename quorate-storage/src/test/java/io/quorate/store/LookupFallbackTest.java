@@ -20,7 +20,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.RocksDBException;
 
 /** When lookups read the disk, how often, and when they leave a read to RocksDB. */
@@ -138,13 +137,8 @@ class LookupFallbackTest {
         scenario.store.flush();
         for (Keyspace keyspace : List.of(scenario.getKeyspace(0), scenario.getKeyspace(1))) {
             keyspace.getRocksDb().compactRange(keyspace.getHandle());
-            keyspace.getRocksDb()
-                    .setOptions(
-                            keyspace.getHandle(),
-                            MutableColumnFamilyOptions.builder()
-                                    .setDisableAutoCompactions(true)
-                                    .build());
         }
+        TestCompactions.setEnabled(scenario.store, false);
         for (int i = 0; i < 2; i++) {
             scenario.writeBatch(KEY_COUNT * 3 / 4, true);
             scenario.store.flush();

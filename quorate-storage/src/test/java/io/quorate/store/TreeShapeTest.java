@@ -105,6 +105,8 @@ class TreeShapeTest {
                 writeRandomRows(store, openKeyspace(store, "rows"), ROWS_PER_BATCH);
             }
             store.flush();
+            // A compaction at the start would open its input files.
+            TestCompactions.waitUntilIdle(store);
         }
 
         try (Store store = Store.open(directory, OPTIONS)) {

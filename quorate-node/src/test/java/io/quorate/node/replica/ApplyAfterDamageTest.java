@@ -11,6 +11,7 @@ import io.quorate.replication.EntryKind;
 import io.quorate.replication.LogEntry;
 import io.quorate.store.Store;
 import io.quorate.store.StoreFixture;
+import io.quorate.store.TestCompactions;
 import io.quorate.store.payload.StoreException;
 import io.quorate.store.payload.WriteEntryBuilder;
 import java.io.File;
@@ -42,6 +43,7 @@ class ApplyAfterDamageTest {
                 LocalBuilds builds = new LocalBuilds(
                         node.getStore(), applyLoop, new Pacer(), directory.resolve("builds"), () -> {})) {
             Store store = node.getStore();
+            TestCompactions.setEnabled(store, false);
             int round = 0;
             do {
                 byte[] payload = buildEntry(peer, round);
@@ -54,6 +56,7 @@ class ApplyAfterDamageTest {
             byte[] lastWritten = buildEntry(peer, round++);
             peer.applyPayload(lastWritten);
             node.applyPayload(lastWritten);
+            TestCompactions.setEnabled(store, true);
             waitUntil("RocksDB refuses writes", () -> !tryWriteAndFlush(store));
             long writtenIndex = store.getAppliedIndex();
             Path checkpoint = peer.getStore()

@@ -16,6 +16,7 @@ import io.quorate.replication.NodeId;
 import io.quorate.store.Store;
 import io.quorate.store.StoreCheckpoint;
 import io.quorate.store.StoreOptions;
+import io.quorate.store.TestCompactions;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
@@ -56,6 +57,7 @@ class SnapshotTransferTest {
     void startSource() throws IOException {
         fixture = new PeerFixture(directory);
         source = Store.open(directory.resolve("source"), StoreOptions.SMALL);
+        TestCompactions.setEnabled(source, false);
         new Random(1).nextBytes(value);
         for (int index = 1; index <= SOURCE_INDEX; index++) {
             source.getApplier().skipEntry(index);
