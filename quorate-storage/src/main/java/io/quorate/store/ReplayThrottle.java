@@ -7,21 +7,12 @@ import java.util.Arrays;
  * outrun them and fill the disk (journal/sustained-compaction.md).
  */
 public final class ReplayThrottle {
-    /** Apply keeps an eighth of its speed, so no compaction that fails can stop a replay. */
-    static final double MAX_DELAY_FACTOR = 7;
-
     /** What leveled compaction leaves above the last level. */
     private static final int LEVELED_DIVISOR = 9;
 
-    /** Each such share of the last levels that waits to be freed adds one to the factor. */
-    private static final double EXCESS_SHARE_PER_FACTOR = 0.01;
-
-    /** Each further two files add one, so that the factor is high before a {@link TieredMerger} gives up. */
-    static final int MAX_UNDELAYED_LEVEL_0_FILE_COUNT = 10;
-
     private ReplayThrottle() {}
 
-    /** Returns the time for which apply should pause, as a multiple of the time that it has worked. */
+    /** See {@link MergeBacklog#computeDelayFactor}. */
     public static double measureDelayFactor(Store store) {
         Database database = store.getGeneration().database();
         if (!database.tryRetain()) {
@@ -48,11 +39,8 @@ public final class ReplayThrottle {
                 }
             }
         }
-        double bytesPerFactor = Math.max(EXCESS_SHARE_PER_FACTOR * lastLevelBytes, (double)
-                database.getOptions().getBaseLevelBytes());
-        double fileFactor = (CompactionBacklog.countLevel0Files(database) - MAX_UNDELAYED_LEVEL_0_FILE_COUNT) / 2.0;
-        // The first step is what compactions that keep up have in progress.
-        return Math.clamp(Math.max(excessBytes / bytesPerFactor - 1, fileFactor), 0, MAX_DELAY_FACTOR);
+        return new MergeBacklog(excessBytes, lastLevelBytes, CompactionBacklog.countLevel0Files(database))
+                .computeDelayFactor(database.getOptions().getBaseLevelBytes());
     }
 
     /** Counts only what RocksDB intends to compact. */

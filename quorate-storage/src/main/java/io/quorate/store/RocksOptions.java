@@ -194,9 +194,10 @@ final class RocksOptions implements AutoCloseable {
      * Returns the options of a manual compaction into a level below 0. The caller closes them. The files of a tier are
      * smaller, because each step of a merge rewrites those at the ends of its key range again.
      */
-    CompactionOptions createCompactionOptions(boolean isLastLevel) {
+    CompactionOptions createCompactionOptions(boolean isLastLevel, int threadCount) {
         return new CompactionOptions()
                 .setCompression(COMPRESSION)
+                .setMaxSubcompactions(Math.min(threadCount, databaseOptions.maxBackgroundJobs()))
                 .setOutputFileSizeLimit(keyspaceOptions.targetFileSizeBase() / (isLastLevel ? 1 : 2));
     }
 

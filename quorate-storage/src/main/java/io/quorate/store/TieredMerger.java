@@ -129,6 +129,7 @@ final class TieredMerger implements AutoCloseable {
             // It began before the suspension.
             return Outcome.NOTHING_DUE;
         }
+        int threadCount = countThreads(tree);
         MergePlanner.Step step = current.planMerge(tree);
         if (step == null) {
             if (keyspace.getTieredExcessBytes().orElse(0) == 0) {
@@ -142,21 +143,31 @@ final class TieredMerger implements AutoCloseable {
             reduceExcess(step.movedBytes());
         }
         LOG.debug(
-                "merging {} MiB of {} into level {}; MiB in each level: {}",
+                "merging {} MiB of {} into level {} with thread_count={}; MiB in each level: {}",
                 step.movedBytes() >> 20,
                 keyspace,
                 step.outputLevel(),
+                threadCount,
                 tree.levels().stream()
                         .map(files -> TreeShape.sumBytes(files) >> 20)
                         .toList());
         try (CompactionOptions compaction =
-                options.createCompactionOptions(step.outputLevel() == tree.getLastLevel())) {
+                options.createCompactionOptions(step.outputLevel() == tree.getLastLevel(), threadCount)) {
             List<String> fileNames =
                     step.files().stream().map(TreeShape.File::name).toList();
             keyspace.getRocksDb()
                     .compactFiles(compaction, keyspace.getHandle(), fileNames, step.outputLevel(), 0, null);
         }
         return Outcome.MERGED;
+    }
+
+    /** One thread is enough for peak load, but not for a replay or for the last level of the largest tables. */
+    private int countThreads(TreeShape tree) {
+        MergeBacklog backlog = new MergeBacklog(
+                keyspace.getTieredExcessBytes().orElse(0),
+                tree.sumBytes(tree.getLastLevel(), tree.getLastLevel()),
+                tree.levels().getFirst().size());
+        return backlog.countThreads(options.getBaseLevelBytes());
     }
 
     /** The next step queues behind those of the other keyspaces. */

@@ -103,6 +103,26 @@ class TieredMergerTest {
         assertThat(areCompactionsSuspended()).isTrue();
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, 8, 1", "99, 6, 1", "100, 6, 2", "0, 10, 3", "10000, 6, 4"})
+    void addsThreadsBeforeItSlowsAReplay(long excessBytes, int level0FileCount, int expectedThreadCount) {
+        MergeBacklog backlog = new MergeBacklog(excessBytes, 10_000, level0FileCount);
+
+        assertThat(backlog.countThreads(10)).isEqualTo(expectedThreadCount);
+        assertThat(backlog.computeDelayFactor(10) > 0).isEqualTo(expectedThreadCount == MergeBacklog.MAX_THREAD_COUNT);
+    }
+
+    @Test
+    void keepsEveryRowInAMergeWithSeveralThreads() {
+        flushFiles(TieredMerger.MAX_LEVEL_0_FILE_COUNT - 1, ROW_COUNT / 2);
+        List<String> expectedRows = fixture.readRows();
+
+        runSteps(false);
+
+        assertThat(rows.countLevel0Files()).isZero();
+        assertThat(fixture.readRows()).isEqualTo(expectedRows);
+    }
+
     @Test
     void slowsAReplayOnlyWhileSpaceOrFilesWaitForAMerge() {
         Store store = fixture.getStore();
@@ -113,17 +133,17 @@ class TieredMergerTest {
         CompletableFuture<Void> release = new CompletableFuture<>();
         store.getMaintenance().scheduleMerge(rows, release::join);
         try {
-            merger.updateKeyspace(false, 3 * baseLevelBytes);
+            merger.updateKeyspace(false, 5 * baseLevelBytes);
             assertThat(ReplayThrottle.measureDelayFactor(store)).isEqualTo(2);
             merger.updateKeyspace(false, 100 * baseLevelBytes);
-            assertThat(ReplayThrottle.measureDelayFactor(store)).isEqualTo(ReplayThrottle.MAX_DELAY_FACTOR);
+            assertThat(ReplayThrottle.measureDelayFactor(store)).isEqualTo(MergeBacklog.MAX_DELAY_FACTOR);
         } finally {
             release.complete(null);
         }
         runSteps(false);
         assertThat(ReplayThrottle.measureDelayFactor(store)).isZero();
 
-        flushFiles(ReplayThrottle.MAX_UNDELAYED_LEVEL_0_FILE_COUNT + 8, 2);
+        flushFiles(MergeBacklog.MAX_USUAL_FILE_COUNT + 7, 2);
         assertThat(ReplayThrottle.measureDelayFactor(store)).isEqualTo(4);
     }
 
