@@ -40,6 +40,9 @@ time; the [manual](../README.md#documentation) describes the present. [bugs/](bu
 - [Asynchronous reads on the event loops](asynchronous-reads.md)
 - [Statements that wait for the disk on their event loop](suspended-statements.md)
 - [Warm caches after a cut-over, a promotion and a restart](warm-caches.md)
+- [The profile of a cold read](read-profile.md)
+- [Probing many sorted runs](run-probes.md)
+- [The cost of applying a write](apply-cost.md)
 
 ## Disks and compactions
 
@@ -48,6 +51,7 @@ time; the [manual](../README.md#documentation) describes the present. [bugs/](bu
 - [Stalls of a cold primary's disk](disk-stalls.md)
 - [The cost of compactions](compaction-cost.md)
 - [Compactions during a migration](migration-compactions.md)
+- [Compactions in a build that lasts](sustained-compaction.md)
 - [A bulk load runs at the speed of its compactions](bulk-load-backlog.md)
 - [Why writes collapse at 10 million rows on one machine](collapse-at-10-million-rows.md)
 
@@ -61,6 +65,7 @@ time; the [manual](../README.md#documentation) describes the present. [bugs/](bu
 - [Build tasks without a store, and what a row still costs](build-tasks.md)
 - [The cost of a row in a JVM's first build](build-cost.md)
 - [A build in a worker process](build-worker.md)
+- [The overhead of the worker](worker-overhead.md)
 - [What a restarted node waits for before its build continues](restarted-builds.md)
 - [Verifying the writes that follow a read-back](write-verification.md)
 - [Where a conversion gets its version](conversion-version.md)
@@ -102,6 +107,7 @@ time; the [manual](../README.md#documentation) describes the present. [bugs/](bu
 - [Writes of a join, WITH, windows and digests](sql-extensions.md)
 - [Foreign keys](foreign-keys.md)
 - [Row locks and pending images](sql-locking.md)
+- [Transactions on a hot row](hot-row-transactions.md)
 - [Range locks](range-locks.md)
 - [Table locks, metadata changes and switchovers](table-locks.md)
 - [CHECK constraints and generated columns](stored-expressions.md)
@@ -115,6 +121,7 @@ time; the [manual](../README.md#documentation) describes the present. [bugs/](bu
 
 - [Router: exactly-once statements across failovers](router.md)
 - [The latency that a router adds](router-cost.md)
+- [Requests to a busy node travel in batches](request-batching.md)
 - [Reads leave a congested replica](read-balancing.md)
 - [Client authentication](client-authentication.md)
 - [Router cost and sysbench](client-performance.md)
@@ -149,6 +156,7 @@ time; the [manual](../README.md#documentation) describes the present. [bugs/](bu
 ## Measurements
 
 - [Timings after release 0.2.0](timings.md)
+- [The headline runs after release 0.3.0](headline-runs-0.4.0.md)
 - [The headline runs and the long copy of release 0.3.0](headline-runs.md)
 - [The speed of the main job](main-job-speed.md)
 - [Where the time of the main job goes](time-breakdown.md)

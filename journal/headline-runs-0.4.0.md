@@ -1,0 +1,1 @@
+# The headline runs after release 0.3.0
