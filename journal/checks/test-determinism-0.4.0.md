@@ -32,7 +32,8 @@ The new tests were read, and then repeated with one of these changes each. Starv
 |---|---|---|
 | Two to eight cores, at a load average of 60 to 180 on 32; for the first integration tests also up to 6 ms, and rarely 120 ms, for each fsync | About 120 | None |
 | Periodic tasks up to five times as rare, and no fsync | 17 integration tests | None |
-| Up to 250 ms for each fsync of a compaction, and 30 ms for one of a flush, by a preloaded library | About 60 | The three below |
+| Up to 250 ms for each fsync of a compaction, and 30 ms for one of a flush, by a preloaded library | About 75 | The three below |
+| Up to 60 ms after 1% of the wake-ups of every thread, by a preloaded library | About 160 | None |
 
 - `SnapshotTransferTest` expected a file to survive a flush that starts a compaction. Its source now has no compactions.
 - `TreeShapeTest.opensFewFilesAtAStart` counted the files that a compaction opens at the start. It now closes the store without a backlog.
@@ -42,3 +43,4 @@ The new tests were read, and then repeated with one of these changes each. Starv
 No assertion changed. A timeout of `Polling` now names its line and last value, and the summary of `bin/test` has the last error of up to three processes.
 
 **Remaining.** `BackupFaultIT.quarantinesSourceWhoseCachedBlockIsCorruptOnDisk` and `CompactionDamageIT` damage a file of a running node, which a rewrite could replace. Both passed with slow compactions.
+With the slow compactions, the new wait of `TreeShapeTest` times out; with the slow fsyncs the whole class takes 29 s.
