@@ -29,14 +29,16 @@ public final class BackgroundScheduler {
     private static final int MIN_SPARE_INTERVAL_COUNT = 3;
 
     private static volatile boolean hasSpareTime;
+    private static volatile boolean allowsIdleWork;
     private static volatile boolean isMachineBusy;
 
     /** False in a process without an instance, such as a node of the small profile. */
     private static volatile boolean isAdjusting;
 
     private final boolean hasOperatorPriority = SchedulingClass.readNiceValue() != 0;
+    private final boolean canRaisePriority = probePermission();
     private final ThreadClassifier classifier = new ThreadClassifier(
-            new ProcessThreads.Current(), Runtime.getRuntime().availableProcessors(), probePermission());
+            new ProcessThreads.Current(), Runtime.getRuntime().availableProcessors(), canRaisePriority);
     private final @Nullable ThreadPlacement placement;
     private final BusyDetector busyDetector = new BusyDetector();
     private @Nullable CollectionForecast collectionForecast;
@@ -132,6 +134,12 @@ public final class BackgroundScheduler {
     public void allowIdleWork() {
         collectionForecast = new CollectionForecast();
         classifier.allowIdleWork();
+        allowsIdleWork = canRaisePriority;
+    }
+
+    /** Returns whether the workers of this process are in the idle class, unless they starve or a collection is imminent. */
+    public static boolean areWorkersIdleClass() {
+        return allowsIdleWork && hasSpareTime;
     }
 
     /** Like {@link #adjustThreads(boolean)}, for a process that always needs its optimized code soon. */
