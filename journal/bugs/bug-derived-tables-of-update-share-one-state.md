@@ -18,3 +18,7 @@ Until then, an open table that can still read is materialized before the next wr
 **Cost.** Only such a statement holds those rows in memory, once for each reference to a `WITH` query.
 
 The expected failure `showsChangesToDerivedTableBetweenReferencesToWithQuery` is now a case of `derived-values.sql`.
+
+**Third fix.** A model that tested the fixes (`update-freezes-unread-derived-table`) found that MySQL materializes the inner table of a join only when the join first reaches it. Both earlier fixes counted it as open
+once its subquery had run, so 73 of 700 random statements were right in 0.3.0 and now wrong. An inner table is now open once it has been read, and all 700 agree with MySQL. A join that MySQL orders differently can still differ.
+The tests are the statements with `edges` in `derived-values.sql`.

@@ -292,3 +292,17 @@ UPDATE s SET p = IF(id < 3, 1 + (SELECT COALESCE(SUM(p), 0) FROM (SELECT * FROM 
 --> ok 3
 SELECT p FROM s
 --> (1; 61; 92) [INT]
+CREATE TABLE edges (id INT PRIMARY KEY, target INT)
+--> ok 0
+INSERT INTO edges VALUES (2, 1), (3, 1)
+--> ok 2
+REPLACE INTO s VALUES (1, 10), (2, 20), (3, 30)
+--> ok 6
+UPDATE s SET p = 100 + COALESCE((SELECT z.p FROM edges JOIN (SELECT DISTINCT id, p FROM s) z ON z.id = edges.target WHERE edges.id = s.id), 0)
+--> ok 3
+SELECT p FROM s
+--> (100; 200; 200) [INT]
+UPDATE s SET p = 7 + COALESCE((SELECT z.p FROM edges LEFT JOIN (SELECT DISTINCT id, p FROM s) z ON z.id = edges.id - 1 WHERE edges.id = s.id), 0) + IF(id > 2, (SELECT SUM(p) FROM (SELECT DISTINCT p FROM s) y), 0)
+--> ok 3
+SELECT p FROM s
+--> (7; 14; 428) [INT]

@@ -194,6 +194,9 @@ final class JoinPlanner {
                     }
                 }
                 case Relation.Computed table -> {
+                    if (hasOuterTables) {
+                        scope.getPlanning().tables().markInnerTable(table.rows());
+                    }
                     Node filter = combineConjuncts(local.stream().filter(JoinPlanner::isPushable));
                     inner = filter == null
                             ? table.rows()

@@ -98,7 +98,14 @@ public final class TableUses {
                 isMaterialized,
                 isCorrelated,
                 Evaluator.ColumnValue.NO_SLOT,
+                false,
                 table));
+    }
+
+    /** Records that another table precedes {@code table} in the order of its join. */
+    @SuppressWarnings("ReferenceEquality") // Two references to a WITH query can have equal plans.
+    void markInnerTable(PlanNode table) {
+        derivedReads.replaceAll(read -> read.table() == table ? read.toInnerTable() : read);
     }
 
     /**

@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides from which row on an UPDATE defers its writes, so that derived tables of its target do not see them.
  *
- * <p>MySQL materializes each derived table when its subquery first runs, and a WITH query once for all references. Here
- * they can read later, so the writes are deferred once all are open. Until then, the open ones that can still read are materialized.
+ * <p>MySQL materializes each derived table when its subquery first runs or, as an inner table, when its join first reaches it, and a WITH query
+ * once for all references. Here they can read later, so the writes are deferred once all are open. Until then, the open ones that can still read are materialized.
  */
 final class WriteDeferral {
     /** Remains in the slot of a subquery until that runs. */
@@ -63,7 +63,10 @@ final class WriteDeferral {
     }
 
     private boolean isOpen(DerivedRead read, ExecutionContext context) {
-        return !isInAssignment(read) || context.getOuterRow(read.runSlot()) != NOT_RUN;
+        return !isInAssignment(read)
+                || (read.isInnerTable()
+                        ? read.table().hasRun(context)
+                        : context.getOuterRow(read.runSlot()) != NOT_RUN);
     }
 
     private boolean isInAssignment(DerivedRead read) {
