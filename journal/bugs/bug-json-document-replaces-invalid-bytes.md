@@ -9,3 +9,5 @@
 **Fix.** That check is now `Text.decodeValidString`, and documents and paths get its error 1235 too. Stored text is always valid, so no conversion of a migration changes.
 
 **Test.** `ParameterTest.storesNoReplacementCharacterInJsonDocument`.
+
+**Second fix.** A model that tested the fixes found that `JSON_VALID` got the error too, although it returns no text. It again answers as MySQL does: the byte is valid only within a JSON string (`ParameterTest.validatesJsonWithInvalidUtf8`).

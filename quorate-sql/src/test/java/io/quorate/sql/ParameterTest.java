@@ -63,6 +63,14 @@ class ParameterTest extends EngineTestBase {
     }
 
     @Test
+    void validatesJsonWithInvalidUtf8() {
+        PreparedStatement query = first.prepare("SELECT JSON_VALID(?)");
+
+        assertThat(first.execute(query, new Text(new byte[] {'c', -1}))).isEqualTo("0");
+        assertThat(first.execute(query, new Text(new byte[] {'"', -1, '"'}))).isEqualTo("1");
+    }
+
+    @Test
     void restoresServerCharacterSetAtReset() {
         first.updateSession(session -> session.setConnectionCollation(Collation.LATIN1_SWEDISH_CI));
         assertThat(first.execute("SELECT @@character_set_client")).isEqualTo("latin1");

@@ -204,8 +204,15 @@ final class JsonFunctions {
                 .mapValue(
                         ColumnType.BIGINT,
                         (value, context) -> Conversions.fromBoolean(type.kind() == TypeKind.JSON
-                                || (type.hasCollation() && tryParseDocument(value, call, context, _ -> {}) != null)))
+                                || (type.hasCollation()
+                                        && tryParseDocument(replaceInvalidBytes(value), call, context, _ -> {})
+                                                != null)))
                 .withNullable(true);
+    }
+
+    /** Like U+FFFD, a byte that is not valid UTF-8 is valid for MySQL only within a JSON string. */
+    private static Object replaceInvalidBytes(Object value) {
+        return value instanceof Text text && !text.isAscii() ? Text.of(text.toString()) : value;
     }
 
     /** Returns the first argument of {@code call} as a document, or null after passing a syntax error to {@code errorHandler}. */
