@@ -12,4 +12,9 @@ A locking read finds only the new row on both servers.
 
 **Test.** `UniqueKeyTest.findsOneRowForUniqueKeyThatWasDeletedSinceSnapshot`, which was an expected failure.
 
+**Second fix.** A model that tested the fixes found that MySQL returns both rows for `key IN (... UNION ...)` and for `key = value OR key IS NULL`, as 0.3.0 did. So does Quorate again
+(`UniqueKeyTest.findsBothRowsOfReinsertedUniqueKeyForUnionOrNullTest`).
+
+**Open.** As in 0.3.0, `<=>`, `BETWEEN` with equal bounds, `IN (SELECT 50)` and an `OR` with another index return both rows, where MySQL's plan returns one.
+
 The same list of leads had `LAST_INSERT_ID()` after a failed statement. MySQL can return the id of a rolled-back row, and its manual calls the value undefined, so the unchanged value is no bug.

@@ -69,6 +69,23 @@ class UniqueKeyTest extends EngineTestBase {
 
     /** The expected rows are those of MySQL 8.4. */
     @Test
+    void findsBothRowsOfReinsertedUniqueKeyForUnionOrNullTest() {
+        first.executeAll(
+                "CREATE TABLE q (id INT PRIMARY KEY, u INT, UNIQUE (u))",
+                "INSERT INTO q VALUES (5, 50), (6, 60)",
+                "BEGIN",
+                "SELECT * FROM q");
+        second.executeAll("DELETE FROM q WHERE id = 5");
+        first.executeAll("INSERT INTO q VALUES (9, 50)");
+
+        assertThat(first.execute("SELECT id FROM q WHERE u IN (SELECT 50 UNION SELECT 60) ORDER BY id"))
+                .isEqualTo("5; 6; 9");
+        assertThat(first.execute("SELECT id FROM q WHERE u = 50 OR u IS NULL ORDER BY id"))
+                .isEqualTo("5; 9");
+    }
+
+    /** The expected rows are those of MySQL 8.4. */
+    @Test
     void findsOneRowForUniqueKeyThatWasDeletedSinceSnapshot() {
         first.executeAll("INSERT INTO t VALUES (9, 'c', 0), (10, 'd', 0)", "BEGIN", "SELECT * FROM t");
         second.executeAll("DELETE FROM t WHERE id IN (1, 9)");

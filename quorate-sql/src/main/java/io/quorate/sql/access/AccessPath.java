@@ -138,6 +138,17 @@ public final class AccessPath {
         return uniqueKeyLookup;
     }
 
+    /** Returns whether MySQL stops at the first entry of a unique key. It does not for the values of a union, or for one value or NULL. */
+    boolean readsOneEntryPerUniqueKey() {
+        return templates.stream()
+                .flatMap(template -> template.equalities().stream())
+                .noneMatch(equality -> equality.hasUnionCandidates()
+                        || (equality.operator() == KeyCondition.Operator.NULL_SAFE_EQUAL
+                                && table.getColumn(equality.position()).nullable()
+                                && templates.size() == 2
+                                && templates.stream().allMatch(RangeTemplate::hasSinglePrefix)));
+    }
+
     boolean hasCandidates() {
         return !candidates.isEmpty();
     }

@@ -129,7 +129,8 @@ final class ConditionAnalyzer {
                         List.of(convertKeyOperand(
                                 comparison, column, candidate, candidate.getKind() == TypeKind.TIMESTAMP)),
                         candidates.values(),
-                        candidates.estimatedCount())))
+                        candidates.estimatedCount(),
+                        candidates.isUnion())))
                 : UNRESTRICTED;
     }
 

@@ -162,7 +162,7 @@ public final class IndexScan {
             if (writes.isModified(table.extractPrimaryKey(indexNumber, key))) {
                 return true;
             }
-            if (range.unique() && nextUncommittedRow != null) {
+            if (range.unique() && nextUncommittedRow != null && path.readsOneEntryPerUniqueKey()) {
                 // The key was deleted after the snapshot and inserted again. As in InnoDB, only its first entry is
                 // read.
                 if (Arrays.compareUnsigned(nextUncommittedRow.getKey(), key) < 0) {

@@ -13,16 +13,18 @@ import org.jspecify.annotations.Nullable;
  *     For a TIMESTAMP column, a value can be an {@code Instant}.
  * @param candidates null, or the {@code List} of the values of a subquery, each of which the only one of {@code values}
  *     converts as a row of one column
+ * @param hasUnionCandidates whether that subquery is a union
  */
 record KeyCondition(
         int position,
         Operator operator,
         List<Expression> values,
         @Nullable Expression candidates,
-        int estimatedValueCount) {
+        int estimatedValueCount,
+        boolean hasUnionCandidates) {
 
     KeyCondition(int position, Operator operator, List<Expression> values) {
-        this(position, operator, values, null, values.size());
+        this(position, operator, values, null, values.size(), false);
     }
 
     enum Operator {

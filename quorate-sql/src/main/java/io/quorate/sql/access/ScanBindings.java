@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** The meaning of the names in the predicate of a scan. */
 public interface ScanBindings {
     /** {@code values} has the type of a subquery's column, and evaluates to the {@code List} of its values. */
-    record Candidates(Expression values, int estimatedCount) {}
+    record Candidates(Expression values, int estimatedCount, boolean isUnion) {}
 
     /** Returns a binder that resolves the columns of the scanned table to their positions in its rows. */
     ExpressionBinder getBinder();

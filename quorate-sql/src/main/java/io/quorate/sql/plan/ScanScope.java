@@ -106,7 +106,12 @@ public final class ScanScope implements ScanBindings {
         long valueCount = scanned == null ? 0 : planning.estimateRowCount(scanned);
         return valueCount > ASSUMED_VALUE_COUNT && valueCount > planning.estimateRowCount(table)
                 ? null
-                : new Candidates(values, Math.clamp(valueCount, ASSUMED_VALUE_COUNT, Integer.MAX_VALUE));
+                : new Candidates(
+                        values,
+                        Math.clamp(valueCount, ASSUMED_VALUE_COUNT, Integer.MAX_VALUE),
+                        membership.query().from() instanceof TableSource.Derived union
+                                && union.alias().isEmpty()
+                                && union.branches().size() > 1);
     }
 
     private @Nullable Expression bindIfInvariant(Supplier<Expression> binding) {
