@@ -13,7 +13,13 @@ and `text IN (SELECT n ... UNION SELECT 'b')` missed `'010'`. Of 1,500 random qu
 
 **Test.** `mixed-unions.sql`.
 
-**Remaining.** A string operand beside a `DATE` branch now gets error 1235, as it does for a plain subquery. A volatile operand still uses the common type. In 10 of another 1,500 statements,
+**Second fix.** A model that tested the fixes found statements that 0.3.0 answered as MySQL does, and that now got error 1235 (a string beside a `DATE` branch, and a `JSON` branch) or another result (a hexadecimal literal).
+A `DATE` is now compared as its midnight, a JSON value equals only the same text, and a hexadecimal literal is a string, as in MySQL. The tests are the statements after `CREATE TABLE branches`.
+
+**Open.** `time_column IN (SELECT bigint_column ... UNION SELECT 'x')` matches `'00:00:01'` with 1. So does MySQL, unless it uses an index on the number; 0.3.0 never matched. A `DATE` operand differs in the same way. Following MySQL
+would make the answer depend on an index, and was not tried (`OpenSqlDifferenceTest.matchesNoTimeWithIndexedNumberOfUnion`, an expected failure). One strict `UPDATE` with an unsigned operand and a `DATE` branch succeeds, where MySQL and 0.3.0 give error 1292.
+
+**Remaining.** A volatile operand still uses the common type. In 10 of another 1,500 statements,
 MySQL did not match a `VARBINARY` with the equal `ENUM` label of a branch, or a `DATE` with the equal number.
 
 **No bug.** For `enum_column IN (SELECT int_column ...)` without a union, MySQL compares the index if it joins or materializes the subquery, and the label if it runs it for each row. Quorate compares the index.

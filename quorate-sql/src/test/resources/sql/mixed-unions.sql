@@ -34,3 +34,21 @@ DELETE FROM e WHERE v IN (SELECT n FROM k UNION SELECT 'c')
 --> ok 1
 SELECT id FROM e
 --> (5; 2) [INT]
+CREATE TABLE branches (id INT PRIMARY KEY, d DATE, j JSON)
+--> ok 0
+INSERT INTO branches VALUES (1, '2020-01-02', '"a"'), (49, '2020-01-03', '1')
+--> ok 2
+CREATE TABLE operands (id INT PRIMARY KEY, s VARCHAR(30), b VARBINARY(30), t DATETIME)
+--> ok 0
+INSERT INTO operands VALUES (1, '2020-01-02', 'a', '2020-01-02'), (2, '2020-1-3', '7', NULL), (3, '2020-01-02 05:00:00', '1', NULL), (4, 'x', NULL, NULL), (5, 'a', NULL, NULL), (6, 'A', NULL, NULL), (7, '1', NULL, NULL), (8, '"a"', NULL, NULL)
+--> ok 8
+SELECT id FROM operands WHERE s IN (SELECT d FROM branches UNION SELECT 'x') ORDER BY id
+--> (1; 2; 4) [INT]
+SELECT id FROM operands WHERE s IN (SELECT j FROM branches UNION SELECT 7) ORDER BY id
+--> (5) [INT]
+SELECT id, b IN (SELECT j FROM branches UNION SELECT 7), t IN (SELECT j FROM branches UNION SELECT 7) FROM operands WHERE id < 5 ORDER BY id
+--> (1|0|0; 2|1|NULL; 3|0|NULL; 4|NULL|NULL) [INT, INT, INT]
+SELECT x'31' IN (SELECT id FROM branches WHERE id = 1 UNION SELECT 'x'), x'31' IN (SELECT id FROM branches WHERE id = 49 UNION SELECT 'x')
+--> (1|0) [INT, INT]
+SELECT x'31' IN (SELECT 1 UNION SELECT 50), x'31' IN (SELECT 49 UNION SELECT 50)
+--> (1|0) [INT, INT]

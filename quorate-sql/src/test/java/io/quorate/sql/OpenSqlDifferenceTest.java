@@ -67,6 +67,18 @@ class OpenSqlDifferenceTest extends EngineTestBase {
                 "bug-json-integer-loses-signedness", () -> assertThat(reply).isEqualTo(expectedTypeName));
     }
 
+    @Test
+    void matchesNoTimeWithIndexedNumberOfUnion() {
+        first.executeAll(
+                "CREATE TABLE u (id INT PRIMARY KEY, b BIGINT, tm TIME, KEY (b))",
+                "INSERT INTO u VALUES (1, 1, '00:00:01'), (2, 20200102, '01:00:00'), (3, 3, '00:00:03'), (4, 0, '00:00:00')");
+        String reply =
+                first.execute("SELECT COUNT(*) FROM u o WHERE tm IN (SELECT b FROM u WHERE id < 3 UNION SELECT 'x')");
+
+        ExpectedFailure.assertStillFails(
+                "bug-in-union-compares-common-type", () -> assertThat(reply).isEqualTo("0"));
+    }
+
     private void assertKnownDifference(String statement, String expectedReply) {
         assertDifferentReply(first.execute(statement), expectedReply);
     }

@@ -6,7 +6,10 @@ import io.quorate.language.expression.Expression;
 import io.quorate.language.expression.Types;
 import io.quorate.schema.ColumnType;
 import io.quorate.schema.TypeKind;
+import io.quorate.schema.value.Binary;
 import io.quorate.schema.value.EnumValue;
+import io.quorate.schema.value.JsonText;
+import io.quorate.schema.value.Text;
 import io.quorate.sql.access.WideColumnComparisons;
 import java.util.List;
 
@@ -23,7 +26,8 @@ final class BranchMembership {
     }
 
     private static boolean changesResult(Expression operand, TypeKind itemKind, ColumnType unionType) {
-        if (operand.getKind().isEnumOrSet() && itemKind.isNumeric()) {
+        if ((operand.getKind().isEnumOrSet() || operand.coercibility() == Coercibility.HEXADECIMAL)
+                && itemKind.isNumeric()) {
             return true;
         }
         if (Types.isStringLike(operand.type())) {
@@ -40,10 +44,9 @@ final class BranchMembership {
                 && WideColumnComparisons.isWide(operand.type());
     }
 
-    /** Beside the number of a branch, MySQL reads a string's numeric prefix without a warning, and the label of an ENUM or a SET. */
+    /** Beside the number of a branch, MySQL reads a string's numeric prefix without a warning, also of a hexadecimal literal, and the label of an ENUM or a SET. */
     static Expression convertOperand(Expression operand, Expression item) {
         if (!(operand.getKind().isString() || operand.getKind().isEnumOrSet())
-                || operand.coercibility() == Coercibility.HEXADECIMAL
                 || !item.getKind().isNumeric()) {
             return operand;
         }
@@ -52,6 +55,27 @@ final class BranchMembership {
                 ColumnType.DOUBLE,
                 (value, context) -> reader.evaluate(
                         new Object[] {value instanceof EnumValue member ? member.label() : value}, context));
+    }
+
+    /** Beside a string, the DATE of a branch is its midnight. */
+    static Expression convertItem(Expression operand, Expression item) {
+        return item.getKind() == TypeKind.DATE && Types.isStringLike(operand.type())
+                ? Conversions.toDateTime(item)
+                : item;
+    }
+
+    /** Returns the bytes of the document that equals {@code operand}, which is not a number. No document equals a binary string, date or time. */
+    static Expression createJsonKey(Expression operand) {
+        ColumnType keyType = ColumnType.of(TypeKind.LONGBLOB);
+        return operand.mapValue(
+                keyType,
+                (value, _) -> new Binary(
+                        value instanceof Text text && operand.getKind() == TypeKind.JSON
+                                ? text.bytes()
+                                : value instanceof Text || value instanceof EnumValue
+                                        ? Text.of(JsonText.quoteString(JsonText.decodeDocument(value)))
+                                                .bytes()
+                                        : new byte[0]));
     }
 
     /** Returns the disjunction of {@code tests}, one for each branch. */

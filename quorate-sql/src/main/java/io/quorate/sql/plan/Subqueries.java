@@ -285,7 +285,13 @@ public final class Subqueries {
     }
 
     private static Expression bindBranchTest(Expression operand, Expression values) {
-        Expression column = values.toResultColumn(0);
+        Expression column = BranchMembership.convertItem(operand, values.toResultColumn(0));
+        if (column.getKind() == TypeKind.JSON
+                && operand.getKind() != TypeKind.JSON
+                && !operand.getKind().isNumeric()) {
+            return bindMembership(
+                    BranchMembership.createJsonKey(operand), values, BranchMembership.createJsonKey(column));
+        }
         Expression converted = BranchMembership.convertOperand(operand, column);
         Comparison comparison = Comparison.of(List.of(converted, column), "=");
         return bindMembership(comparison.createKey(converted), values, comparison.createKey(column));
