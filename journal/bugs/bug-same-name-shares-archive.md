@@ -9,6 +9,9 @@
 **Fix.** The primary's status and each base backup name the group's ancestors. Without `--group-id`, another timeline must be an ancestor, or start after an ancestor's, as one does that a restore has replaced.
 A directory for each lineage was rejected, because the loss of a cluster leaves only the name to find it by.
 
-**Limit.** A stopped group without a `generation` in its file has no known id, so a restore gives what the name held at that time. It prints the `group_id`.
+**Gap.** A stopped group that was never recovered has no `generation` in its file, so `restore --to` still installed the earlier group (`tester2/group-restore-uses-earlier-group`, by a model that tested this fix).
+The newest timeline that starts after the end of the selected one now stands in for the unknown id.
 
-**Tests.** `ArchiveSettingsIT.restoresFromAnEarlierGroupWithTheSameNameOnlyByGroupId`, `RestorePlannerTest.acceptsOnlyAncestorsAndTheGenerationsThatFollowOne`.
+**Limit.** Without a base backup of the later group from this release, such a restore gives what the name held at that time. It prints the `group_id`.
+
+**Tests.** `ArchiveSettingsIT.restoresFromAnEarlierGroupWithTheSameNameOnlyByGroupId`, `RestorePlannerTest.acceptsOnlyAncestorsAndTheGenerationsThatFollowOne`, `RestorePlannerTest.findsTheNewestTimelineThatStartsAfterTheEndOfTheSelectedOne`.

@@ -215,9 +215,13 @@ final class RestoreCommand extends ReadingCommand {
                 .orElse(null);
         List<Timeline.Window> windows = planWindows(timelines, point, currentGroupId);
         long selectedId = windows.getFirst().base().groupId();
-        if (currentGroupId != null && currentGroupId != selectedId) {
-            findAncestorIds(archive, currentGroupId, status)
-                    .ifPresent(ids -> RestorePlanner.checkLineage(timelines, selectedId, currentGroupId, ids));
+        // A stopped group that was never recovered or restored has no id in the cluster file.
+        Long ownGroupId = currentGroupId != null
+                ? currentGroupId
+                : RestorePlanner.findLastSuccessorId(timelines, selectedId).orElse(null);
+        if (ownGroupId != null && ownGroupId != selectedId) {
+            findAncestorIds(archive, ownGroupId, status.filter(_ -> currentGroupId != null))
+                    .ifPresent(ids -> RestorePlanner.checkLineage(timelines, selectedId, ownGroupId, ids));
         }
         return windows;
     }

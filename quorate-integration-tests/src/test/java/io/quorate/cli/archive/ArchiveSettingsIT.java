@@ -84,5 +84,12 @@ class ArchiveSettingsIT {
         archive.runCommand("restore", point, "--table=shop.items", "--as=shop.earlier", "--group-id=" + earlierId)
                 .assertExitCode(0);
         assertThat(archive.readTable("shop.earlier")).containsExactly("id INT", "1");
+
+        cluster.getProcess(node.id()).kill();
+        Directories.deleteRecursively(node.dataDirectory());
+        assertThat(archive.runCommand("restore", point, "--to=" + node.id(), "--single-copy")
+                        .assertExitCode(3)
+                        .stderr())
+                .contains("only group_id=" + earlierId);
     }
 }

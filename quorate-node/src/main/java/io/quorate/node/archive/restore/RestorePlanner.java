@@ -6,6 +6,7 @@ import io.quorate.node.archive.format.CommitTimes;
 import io.quorate.node.archive.format.ObjectName;
 import io.quorate.node.archive.format.Timeline;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableSet;
@@ -94,6 +95,17 @@ public final class RestorePlanner {
                                     NodeStatus.formatGroupId(currentId),
                                     describeWindows(timelines)));
         }
+    }
+
+    /** Returns the id of the newest timeline that starts after the end of {@code selectedId}, and so has taken over its name. */
+    public static Optional<Long> findLastSuccessorId(List<Timeline> timelines, long selectedId) {
+        return timelines.stream()
+                .filter(other ->
+                        other.getGroupId() != selectedId && !other.listBases().isEmpty())
+                .filter(other -> timelines.stream()
+                        .anyMatch(selected -> selected.getGroupId() == selectedId && selected.endsBefore(other)))
+                .max(Comparator.comparingLong(other -> other.findStartMicros().orElseThrow()))
+                .map(Timeline::getGroupId);
     }
 
     private static boolean hasPoint(Timeline timeline, RestorePoint point) {

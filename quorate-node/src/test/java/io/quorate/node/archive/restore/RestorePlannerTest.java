@@ -182,6 +182,18 @@ class RestorePlannerTest {
     }
 
     @Test
+    void findsTheNewestTimelineThatStartsAfterTheEndOfTheSelectedOne() {
+        List<Timeline> timelines = List.of(
+                new Timeline(1, List.of(new ObjectName.Base(1, 5, 100))),
+                new Timeline(2, List.of(new ObjectName.Base(2, 5, 200), new ObjectName.Base(2, 9, 400))),
+                new Timeline(3, List.of(new ObjectName.Base(3, 5, 300))));
+
+        assertThat(RestorePlanner.findLastSuccessorId(timelines, 1)).contains(3L);
+        assertThat(RestorePlanner.findLastSuccessorId(timelines, 2)).isEmpty();
+        assertThat(RestorePlanner.findLastSuccessorId(timelines, 3)).isEmpty();
+    }
+
+    @Test
     void usesNoBaseOfADamagedNode() {
         ObjectName[] names = {
             createBase(2),
