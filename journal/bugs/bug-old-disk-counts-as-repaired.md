@@ -11,9 +11,18 @@ acts as after another program's change: it serves after another pass. No message
 
 **Rejected.** A storage id in the entry: an old disk has the same one.
 
-**Cost.** One more pass for such a node, also if it restarts between its last digest and that entry, or is upgraded during a repair.
+**Cost.** One more pass for such a node, also if it restarts between its last digest and that entry.
 My first version could so suspend the chosen node, which may be the only candidate. Its tables now count if they have applied the choice at its start.
+
+**Regression.** A model that tested this fix found that a rolling upgrade from 0.3.0 stopped a group whose repair waited for an absent node (`tester2/upgrade-during-repair-stops-group`).
+0.3.0 writes no `compared-index`, so the next check state suspended every compared node at once. Tables whose stored state has their coverage now need no file.
+A crash can lose that state too, so a node that lacks only the record also stands for election once every voter is suspended, damaged or awaited by the repair.
+It still waits for an absent voter that the repair has compared, which may have the only chosen copy; `group repair` ends that wait. Tables that another program has opened wait as before.
+
+The same model read two more defects. The file was in the data directory, so it vouched for an old `tables/` volume; it is now stored with the tables.
+Deleting it whenever the tables precede the choice was rejected, because that is also their state after a crash. And a failed write of the marker left the node in service; the store now keeps the mark in memory.
+A restart before the next pass can lose such a mark.
 
 **Limit.** A member with a new name that replays the whole log gets the copy that the log gives, until a check compares it.
 
-**Tests.** `MissedRepairIT`, `ComparisonRecordTest`.
+**Tests.** `MissedRepairIT`, `ComparisonRecordTest`, `ExternalChangeTest.keepsAMarkThatCannotBeWrittenInMemory`.

@@ -123,8 +123,15 @@ record ExternalOpenDetector(Path directory) {
         return Files.exists(directory.resolve(MARKER_NAME));
     }
 
+    /** The marker of {@link #checkLastOpen} has a log number, and that of {@link #writeMarker} is empty. */
+    boolean hasDetectedOpen() {
+        return directory.resolve(MARKER_NAME).toFile().length() > 0;
+    }
+
     void writeMarker() {
-        AtomicFiles.writePublicFile(directory.resolve(MARKER_NAME), "");
+        if (!hasMarker()) {
+            AtomicFiles.writePublicFile(directory.resolve(MARKER_NAME), "");
+        }
     }
 
     void deleteMarker() {

@@ -50,6 +50,9 @@ public final class Store implements AutoCloseable {
     private volatile StoreVersion servedVersion;
     private volatile @Nullable StagedWrites stagedWrites;
 
+    /** The directory for which {@link #markAsOpenedExternally} has failed to write the marker. */
+    private volatile @Nullable Path unmarkedDirectory;
+
     private Store(StoreDirectory directory, StoreOptions options, Cache cache) {
         this.directory = directory;
         this.options = options;
@@ -95,17 +98,32 @@ public final class Store implements AutoCloseable {
 
     /** Returns whether another program may have changed the tables. A snapshot resets it, but a restart does not. Blocks. */
     public boolean wasOpenedExternally() {
-        return new ExternalOpenDetector(generation.database().getDirectory()).hasMarker();
+        Path path = getTableDirectory();
+        return path.equals(unmarkedDirectory) || new ExternalOpenDetector(path).hasMarker();
     }
 
-    /** Sets {@link #wasOpenedExternally} for tables that are in doubt for another reason. Blocks. */
+    /** Returns whether {@link #wasOpenedExternally} has another cause than {@link #markAsOpenedExternally}. Blocks. */
+    public boolean hasDetectedExternalOpen() {
+        return new ExternalOpenDetector(getTableDirectory()).hasDetectedOpen();
+    }
+
+    /** Returns the directory of the present tables. A snapshot replaces it, with every file in it. */
+    public Path getTableDirectory() {
+        return generation.database().getDirectory();
+    }
+
+    /** Sets {@link #wasOpenedExternally} for tables that are in doubt for another reason; only in memory if this throws. Blocks. */
     public void markAsOpenedExternally() {
-        new ExternalOpenDetector(generation.database().getDirectory()).writeMarker();
+        Path path = getTableDirectory();
+        unmarkedDirectory = path;
+        new ExternalOpenDetector(path).writeMarker();
+        unmarkedDirectory = null;
     }
 
     /** Resets {@link #wasOpenedExternally}. Blocks. */
     public void clearExternalOpen() {
-        new ExternalOpenDetector(generation.database().getDirectory()).deleteMarker();
+        new ExternalOpenDetector(getTableDirectory()).deleteMarker();
+        unmarkedDirectory = null;
     }
 
     public ImportTargets getImportTargets() {

@@ -75,6 +75,32 @@ class ExternalChangeTest {
     }
 
     @Test
+    void keepsAMarkThatCannotBeWrittenInMemory() throws IOException {
+        Store store = fixture.getStore();
+        Path movedDirectory = Files.move(store.getTableDirectory(), directory.resolve("moved"));
+        Files.createFile(store.getTableDirectory());
+        assertThatThrownBy(store::markAsOpenedExternally).isInstanceOf(RuntimeException.class);
+        Files.delete(store.getTableDirectory());
+        Files.move(movedDirectory, store.getTableDirectory());
+
+        assertThat(store.wasOpenedExternally()).isTrue();
+        store.clearExternalOpen();
+        assertThat(store.wasOpenedExternally()).isFalse();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = "OPEN_ONLY", mode = EnumSource.Mode.EXCLUDE)
+    void distinguishesAnExternalOpenFromAMark(ExternalChange change) throws RocksDBException {
+        setGroupVersion(GroupVersion.V3);
+        fixture.getStore().markAsOpenedExternally();
+        assertThat(fixture.getStore().hasDetectedExternalOpen()).isFalse();
+
+        reopenAfter(change);
+        fixture.getStore().markAsOpenedExternally();
+        assertThat(fixture.getStore().hasDetectedExternalOpen()).isTrue();
+    }
+
+    @Test
     void ignoresOpensWithoutWriteAfterCrashes() throws RocksDBException {
         setGroupVersion(GroupVersion.V3);
         for (int id = 2; id < 5; id++) {

@@ -42,7 +42,10 @@ public final class CheckService implements SnapshotInstaller.Guard, AutoCloseabl
         this.context = context;
         SnapshotMarker snapshotMarker =
                 new SnapshotMarker(dataDirectory, context.store().getAppliedIndex());
-        comparisonRecord = new ComparisonRecord(dataDirectory, context.store().getAppliedIndex());
+        comparisonRecord = new ComparisonRecord(
+                context.store()::getTableDirectory,
+                context.store().getAppliedIndex(),
+                CheckState.findState(context.store()).map(CheckState::progress).orElse(PassProgress.INITIAL));
         damageMonitor = new DamageMonitor(
                 context, repair, new QuarantineFiles(dataDirectory), snapshotMarker, comparisonRecord);
         digestServer = new DigestServer(context, damageMonitor, comparisonRecord);

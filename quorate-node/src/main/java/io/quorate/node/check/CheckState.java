@@ -2,7 +2,9 @@ package io.quorate.node.check;
 
 import io.quorate.store.Store;
 import io.quorate.store.payload.CheckEntry;
+import io.quorate.store.payload.StoreException;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +37,15 @@ record CheckState(
             return state;
         }
         return state.withFindings(state.openFindings.mapToIndexes(CheckedIndex.listIndexes(store.getCatalog())));
+    }
+
+    /** Returns an empty result if the tables are too damaged to read the state. */
+    static Optional<CheckState> findState(Store store) {
+        try {
+            return Optional.of(readState(store));
+        } catch (StoreException e) {
+            return Optional.empty();
+        }
     }
 
     /** Returns the node that alone decides every comparison, or null if a majority does. */

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,22 +19,30 @@ final class ComparisonRecord {
     private static final Logger LOG = LoggerFactory.getLogger(ComparisonRecord.class);
     private static final long NO_INDEX = -1;
 
-    private final Path file;
+    private final Supplier<Path> tableDirectory;
+    private final PassProgress initialProgress;
     private final long initialIndex;
     private final AtomicLong comparedIndex;
 
     /** Confined to the apply thread. */
     private long savedIndex;
 
-    /** {@code appliedIndex} is that of the tables at the start, which is 0 if they were lost. */
-    ComparisonRecord(Path dataDirectory, long appliedIndex) {
-        file = dataDirectory.resolve("compared-index");
+    /** {@code appliedIndex}, which is 0 if the tables were lost, and {@code initialProgress} are those of the tables at the start. */
+    ComparisonRecord(Supplier<Path> tableDirectory, long appliedIndex, PassProgress initialProgress) {
+        this.tableDirectory = tableDirectory;
+        this.initialProgress = initialProgress;
+        Path file = getFile();
         initialIndex = appliedIndex;
         if (appliedIndex == 0) {
             Directories.deleteRecursively(file);
         }
         savedIndex = readIndex(file);
         comparedIndex = new AtomicLong(savedIndex);
+    }
+
+    /** The file is stored with the tables, because their volume alone can be old. */
+    private Path getFile() {
+        return tableDirectory.get().resolve("compared-index");
     }
 
     private static long readIndex(Path file) {
@@ -55,6 +64,8 @@ final class ComparisonRecord {
         CheckState.Reference reference = state.reference();
         if (reference == null
                 || savedIndex >= reference.logIndex()
+                // Tables that store their coverage have applied it before, and have a marker if it was not theirs.
+                || initialProgress.hasCovered(node, reference.logIndex())
                 || !state.progress().hasCovered(node, reference.logIndex())) {
             return true;
         }
@@ -65,7 +76,7 @@ final class ComparisonRecord {
         }
         savedIndex = index;
         try {
-            AtomicFiles.writePublicFile(file, Long.toString(index));
+            AtomicFiles.writePublicFile(getFile(), Long.toString(index));
         } catch (OperationException e) {
             // This costs at most one more pass, after a restart that applies the entry again.
             LOG.warn("cannot record the comparison: {}", e.getMessage());

@@ -14,7 +14,6 @@ import io.quorate.replication.Member;
 import io.quorate.replication.Role;
 import io.quorate.replication.RoleState;
 import io.quorate.store.ReadView;
-import io.quorate.store.payload.StoreException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -284,7 +283,11 @@ final class DamageMonitor {
         if (comparisonRecord.confirmCoverage(state, context.getNodeName())) {
             return false;
         }
-        context.store().markAsOpenedExternally();
+        try {
+            context.store().markAsOpenedExternally();
+        } catch (RuntimeException e) {
+            LOG.warn("cannot record on disk that the tables have missed a group repair", e);
+        }
         hasMissedRepair.set(true);
         return true;
     }
@@ -313,13 +316,8 @@ final class DamageMonitor {
         }
     }
 
-    /** Returns an empty result if the tables are too damaged to read it. */
     private Optional<CheckState> readLocalState() {
-        try {
-            return Optional.of(CheckState.readState(context.store()));
-        } catch (StoreException e) {
-            return Optional.empty();
-        }
+        return CheckState.findState(context.store());
     }
 
     private void advanceRepair(QuarantineFiles.Marker current) {

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -108,11 +109,29 @@ final class ExternalOpenGuard {
             arbiter.requestLease(startIndex);
         }
         if (isActive() && context.replica().getRoleState().primary() == null) {
-            Set<String> voters = context.listMembers(Member::voter);
-            isEveryVoterUncompared = !voters.isEmpty()
-                    && selectNodes(fetchOrigins(voters), Response::uncompared).equals(voters);
+            isEveryVoterUncompared = isEveryVoterSuspended(
+                    context.listMembers(Member::voter),
+                    context.store().hasDetectedExternalOpen() ? Optional.empty() : stateReader.get(),
+                    this::fetchOrigins);
             publishFlag();
         }
+    }
+
+    /**
+     * Returns whether none of {@code voters} can be promoted. {@code state} is present if this node lacks only the record of
+     * its comparison. Such a node does not wait for a voter that is damaged, or that the repair has yet to compare.
+     */
+    static boolean isEveryVoterSuspended(
+            Set<String> voters,
+            Optional<CheckState> state,
+            Function<Set<String>, Map<String, Response>> originFetcher) {
+        Set<String> candidates = new TreeSet<>(voters);
+        state.ifPresent(local -> candidates.removeIf(local::isAwaited));
+        return !candidates.isEmpty()
+                && selectNodes(
+                                originFetcher.apply(candidates),
+                                origin -> origin.uncompared() || (state.isPresent() && origin.damaged()))
+                        .equals(candidates);
     }
 
     /** Returns the responses of those of {@code nodes} that answer. Blocks. */

@@ -3,10 +3,15 @@ package io.quorate.node.check;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.cluster.admin.check.CheckPass;
+import io.quorate.node.check.ExternalOpenGuard.Response;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -20,9 +25,66 @@ class ComparisonRecordTest {
     @TempDir
     Path directory;
 
+    private ComparisonRecord createRecord(long appliedIndex) {
+        return new ComparisonRecord(() -> directory, appliedIndex, PassProgress.INITIAL);
+    }
+
+    @Test
+    void acceptsTablesThatStoreTheirCoverageWithoutAFile() {
+        ComparisonRecord record = new ComparisonRecord(() -> directory, 105, STATE.progress());
+        CheckState laterRepair = new CheckState(
+                new PassProgress(2, new CheckPass(List.of()), 201, Set.of(), Map.of("n2", 201L)),
+                STATE.openFindings(),
+                new CheckState.Reference("n1", 200, null));
+
+        assertThat(record.confirmCoverage(STATE.withReference(new CheckState.Reference("n1", 100, Set.of("n3"))), "n2"))
+                .isTrue();
+        assertThat(record.confirmCoverage(laterRepair, "n2")).isFalse();
+    }
+
+    @Test
+    void storesTheComparisonWithThePresentTables() throws IOException {
+        Path oldTables = Files.createDirectory(directory.resolve("old"));
+        Path newTables = Files.createDirectory(directory.resolve("new"));
+        AtomicReference<Path> tables = new AtomicReference<>(oldTables);
+        ComparisonRecord record = new ComparisonRecord(tables::get, 50, PassProgress.INITIAL);
+        tables.set(newTables);
+        record.recordComparison(102);
+        record.confirmCoverage(STATE, "n2");
+
+        assertThat(new ComparisonRecord(() -> newTables, 50, PassProgress.INITIAL).confirmCoverage(STATE, "n2"))
+                .isTrue();
+        assertThat(new ComparisonRecord(() -> oldTables, 50, PassProgress.INITIAL).confirmCoverage(STATE, "n2"))
+                .isFalse();
+    }
+
+    @Test
+    void endsTheSuspensionIfNoComparedVoterCanServe() {
+        Response uncompared = new Response(true, -1, false, false);
+        Response damaged = new Response(false, -1, false, true);
+        Response intact = new Response(false, -1, false, false);
+
+        assertThat(isEveryVoterSuspended(Optional.of(STATE), Map.of("n1", uncompared, "n2", uncompared)))
+                .isTrue();
+        assertThat(isEveryVoterSuspended(Optional.of(STATE), Map.of("n1", uncompared, "n2", damaged)))
+                .isTrue();
+        assertThat(isEveryVoterSuspended(Optional.of(STATE), Map.of("n1", intact, "n2", uncompared)))
+                .isFalse();
+        assertThat(isEveryVoterSuspended(Optional.of(STATE), Map.of("n2", uncompared)))
+                .isFalse();
+        assertThat(isEveryVoterSuspended(Optional.empty(), Map.of("n1", uncompared, "n2", uncompared)))
+                .isFalse();
+        assertThat(isEveryVoterSuspended(Optional.empty(), Map.of("n1", uncompared, "n2", uncompared, "n3", damaged)))
+                .isFalse();
+    }
+
+    private static boolean isEveryVoterSuspended(Optional<CheckState> state, Map<String, Response> origins) {
+        return ExternalOpenGuard.isEveryVoterSuspended(Set.of("n1", "n2", "n3"), state, _ -> origins);
+    }
+
     @Test
     void requiresAComparisonSinceTheChoiceAndKeepsItUntilTheTablesAreLost() {
-        ComparisonRecord record = new ComparisonRecord(directory, 50);
+        ComparisonRecord record = createRecord(50);
         record.recordComparison(99);
         assertThat(record.confirmCoverage(STATE, "n2")).isFalse();
         assertThat(record.confirmCoverage(STATE, "n3")).isTrue();
@@ -31,19 +93,14 @@ class ComparisonRecordTest {
         record.recordComparison(102);
         assertThat(record.confirmCoverage(STATE, "n2")).isTrue();
 
-        assertThat(new ComparisonRecord(directory, 50).confirmCoverage(STATE, "n2"))
-                .isTrue();
-        assertThat(new ComparisonRecord(directory, 0).confirmCoverage(STATE, "n2"))
-                .isFalse();
+        assertThat(createRecord(50).confirmCoverage(STATE, "n2")).isTrue();
+        assertThat(createRecord(0).confirmCoverage(STATE, "n2")).isFalse();
     }
 
     @Test
     void acceptsOnlyTheChosenNodeForTablesThatHaveAppliedTheChoice() {
-        assertThat(new ComparisonRecord(directory, 0).confirmCoverage(STATE, "n1"))
-                .isFalse();
-        assertThat(new ComparisonRecord(directory, 105).confirmCoverage(STATE, "n2"))
-                .isFalse();
-        assertThat(new ComparisonRecord(directory, 105).confirmCoverage(STATE, "n1"))
-                .isTrue();
+        assertThat(createRecord(0).confirmCoverage(STATE, "n1")).isFalse();
+        assertThat(createRecord(105).confirmCoverage(STATE, "n2")).isFalse();
+        assertThat(createRecord(105).confirmCoverage(STATE, "n1")).isTrue();
     }
 }
