@@ -17,7 +17,10 @@ My first version could so suspend the chosen node, which may be the only candida
 **Regression.** A model that tested this fix found that a rolling upgrade from 0.3.0 stopped a group whose repair waited for an absent node (`tester2/upgrade-during-repair-stops-group`).
 0.3.0 writes no `compared-index`, so the next check state suspended every compared node at once. Tables whose stored state has their coverage now need no file.
 A crash can lose that state too, so a node that lacks only the record also stands for election once every voter is suspended, damaged or awaited by the repair.
-It still waits for an absent voter that the repair has compared, which may have the only chosen copy; `group repair` ends that wait. Tables that another program has opened wait as before.
+Only a minority of such nodes waits for an absent voter that the repair has compared, which may have the only chosen copy; a majority elects a primary, as in 0.3.0. Tables that another program has opened wait as before.
+
+A crash of a whole young group did the same (`tester2/crash-after-repair-stops-group`): unflushed tables start at index 0, which deleted the file. It is now lost only with the tables' directory,
+so `ComparisonRecordTest` deletes that directory to model the loss.
 
 The same model read two more defects. The file was in the data directory, so it vouched for an old `tables/` volume; it is now stored with the tables.
 Deleting it whenever the tables precede the choice was rejected, because that is also their state after a crash. And a failed write of the marker left the node in service; the store now keeps the mark in memory.

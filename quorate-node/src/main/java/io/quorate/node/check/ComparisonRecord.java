@@ -2,7 +2,6 @@ package io.quorate.node.check;
 
 import io.quorate.base.AtomicFiles;
 import io.quorate.base.OperationException;
-import io.quorate.platform.Directories;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,16 +26,12 @@ final class ComparisonRecord {
     /** Confined to the apply thread. */
     private long savedIndex;
 
-    /** {@code appliedIndex}, which is 0 if the tables were lost, and {@code initialProgress} are those of the tables at the start. */
+    /** {@code appliedIndex} and {@code initialProgress} are those of the tables at the start. */
     ComparisonRecord(Supplier<Path> tableDirectory, long appliedIndex, PassProgress initialProgress) {
         this.tableDirectory = tableDirectory;
         this.initialProgress = initialProgress;
-        Path file = getFile();
         initialIndex = appliedIndex;
-        if (appliedIndex == 0) {
-            Directories.deleteRecursively(file);
-        }
-        savedIndex = readIndex(file);
+        savedIndex = readIndex(getFile());
         comparedIndex = new AtomicLong(savedIndex);
     }
 

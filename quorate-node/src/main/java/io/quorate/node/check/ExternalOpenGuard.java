@@ -1,5 +1,6 @@
 package io.quorate.node.check;
 
+import io.quorate.base.Majority;
 import io.quorate.commit.CommitService;
 import io.quorate.node.eligibility.ConditionFlag;
 import io.quorate.node.eligibility.NodeEligibility;
@@ -119,7 +120,8 @@ final class ExternalOpenGuard {
 
     /**
      * Returns whether none of {@code voters} can be promoted. {@code state} is present if this node lacks only the record of
-     * its comparison. Such a node does not wait for a voter that is damaged, or that the repair has yet to compare.
+     * its comparison. Such a node does not wait for a voter that is damaged, or that the repair has yet to compare,
+     * and a majority of them does not wait for an absent voter.
      */
     static boolean isEveryVoterSuspended(
             Set<String> voters,
@@ -127,11 +129,14 @@ final class ExternalOpenGuard {
             Function<Set<String>, Map<String, Response>> originFetcher) {
         Set<String> candidates = new TreeSet<>(voters);
         state.ifPresent(local -> candidates.removeIf(local::isAwaited));
-        return !candidates.isEmpty()
-                && selectNodes(
-                                originFetcher.apply(candidates),
-                                origin -> origin.uncompared() || (state.isPresent() && origin.damaged()))
-                        .equals(candidates);
+        Map<String, Response> origins = originFetcher.apply(candidates);
+        Set<String> uncomparedNodes = selectNodes(origins, Response::uncompared);
+        if (state.isEmpty()) {
+            return !voters.isEmpty() && uncomparedNodes.equals(voters);
+        }
+        return !uncomparedNodes.isEmpty()
+                && origins.values().stream().allMatch(origin -> origin.uncompared() || origin.damaged())
+                && (origins.keySet().equals(candidates) || Majority.isReached(uncomparedNodes.size(), voters.size()));
     }
 
     /** Returns the responses of those of {@code nodes} that answer. Blocks. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.cluster.admin.check.CheckPass;
 import io.quorate.node.check.ExternalOpenGuard.Response;
+import io.quorate.platform.Directories;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -72,6 +73,13 @@ class ComparisonRecordTest {
                 .isFalse();
         assertThat(isEveryVoterSuspended(Optional.of(STATE), Map.of("n2", uncompared)))
                 .isFalse();
+        Optional<CheckState> finishedRepair = Optional.of(STATE.withReference(null));
+        assertThat(isEveryVoterSuspended(finishedRepair, Map.of("n1", uncompared, "n2", uncompared)))
+                .isTrue();
+        assertThat(isEveryVoterSuspended(finishedRepair, Map.of("n1", uncompared, "n2", damaged)))
+                .isFalse();
+        assertThat(isEveryVoterSuspended(finishedRepair, Map.of("n1", uncompared, "n2", uncompared, "n3", intact)))
+                .isFalse();
         assertThat(isEveryVoterSuspended(Optional.empty(), Map.of("n1", uncompared, "n2", uncompared)))
                 .isFalse();
         assertThat(isEveryVoterSuspended(Optional.empty(), Map.of("n1", uncompared, "n2", uncompared, "n3", damaged)))
@@ -94,6 +102,9 @@ class ComparisonRecordTest {
         assertThat(record.confirmCoverage(STATE, "n2")).isTrue();
 
         assertThat(createRecord(50).confirmCoverage(STATE, "n2")).isTrue();
+        // Tables that were never flushed start at index 0 after a crash.
+        assertThat(createRecord(0).confirmCoverage(STATE, "n2")).isTrue();
+        Directories.deleteRecursively(directory);
         assertThat(createRecord(0).confirmCoverage(STATE, "n2")).isFalse();
     }
 
