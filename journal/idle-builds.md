@@ -1,7 +1,7 @@
 # Builds in the idle class, and two stalls
 
 **Decision: on a host that several nodes share, builds, flushes and merges run in Linux's idle class, except just before a collection. A node grows its descriptor table at its start, and warms up at the latest group version.**
-The ratio of the write p99 is still missed on the disk, **and the control without a migration misses it too.** [timings.md](timings.md#the-write-tail-in-the-idle-class) has every run.
+The ratio of the write p99 is still missed on the disk, **and the control without a migration misses it too.** The [full runs](timings.md#full-runs-1) waited for the fsync, and show no gain in the p99. [timings.md](timings.md#the-write-tail-in-the-idle-class) has every run.
 
 ## When the slowest writes occur
 
@@ -18,12 +18,12 @@ A slow write takes over 1.5 times the earlier p99, and 1% of them may. tmpfs is 
 | Processors' worth of waiting in run queues with five voters: client; SQL loops | 1.7; 1.4 | 1.0; 1.3 | 0.5; 0.8 | 0.4; 0.7 |
 | Withheld by the host, s | 34 | 1.5 | 0.9 | 15 |
 
-Before a migration those waits are 0.2 to 0.3 and 0.5. The first column had 574 ms of slow writes where 156 are allowed:
+Before a migration those waits are 0.2 to 0.3 and 0.5. The first column had 565 ms of slow writes where 156 are allowed:
 
 | Source | ms of slow writes | What they wait for |
 |---|---|---|
 | About 170 small bursts | 280 | A processor for the client or a loop; the fsync (30% with five voters); the primary's collections (20%) |
-| The former primary's return, 3.3 s after its kill | 104; 25 to 31 in the runs on tmpfs | The new primary's loops and replication thread |
+| The former primary's return, 3.3 s after its kill | 104; 21 to 31 in the runs on tmpfs | The new primary's loops and replication thread |
 | The cut-over | 32 | The hold of the writes, 13 to 19 ms in later runs of that code |
 | The first restarted replica's return and first reads | 54 in three bursts | Replies and the fsync |
 | The lagging replica's kill | 36 in three bursts | The loops |
@@ -41,7 +41,7 @@ and this kernel also packs threads onto running vCPUs. A processor that runs onl
 | Their floor is 0.4 processors there | The usual floor, half of the runnable time, apparently moved paced builds back to nice 10: one run had the old waits of 1.9 and 1.7. |
 | Five tasks for each processor of the budget instead of two, 300 ms of credit instead of 20, and no yields | Without these the builds got 1.7 to 2.1 processors of their 3, and the rate fell to 134,000 rows/s. With them 182,000, at 5.1 → 8.9 ms; at nice 10 on that host 174,000, at 4.3 → 9.5 ms. Not separated. |
 | **The descriptor table** has 16,384 entries from the start | The replication thread of most nodes was blocked in `open` or `socket` for 10 to 40 ms in a build's first seconds, in all five runs sampled. In the eight runs afterwards it never was. Linux waits for an RCU grace period when it doubles the table. A new primary's 600 connections double it too. |
-| **The warm-up** raises its scratch store from group version 1 to the latest | The history of a cut-over, and since version 5 its split into statements, had run as cold code during the hold. The hold fell from 13 to 19 ms (five runs) to 7 to 9 (six; 15 on a busy host), and the gap from 13 to 28 ms to 11 to 15 (20 on that host, 44 in a stall of the disk). |
+| **The warm-up** raises its scratch store from group version 1 to the latest | The history of a cut-over, and since version 5 its split into statements, had run as cold code during the hold. The hold fell from 13 to 19 ms (five runs) to 7 to 9 (six; 15 on a busy host), and the gap from 13 to 28 ms to 11 to 15 (20 on that host, 44 in a stall of the disk). Other commits came between those runs, and the full runs had gaps of 14 to 27 ms. |
 | The replication thread passes a reading to the pacer without its monitor | Two runs had a stall of 4 ms or more there, behind a preempted worker. Not timed. |
 
 A node that is alone on its host keeps its classes and its pacing. Large tables are built by the worker process there, which is in the idle class already.
@@ -60,6 +60,6 @@ A node that is alone on its host keeps its classes and its pacing. Large tables 
 ## What remains
 
 - **The faults alone break the ratio.** With three voters a write waits for the slowest of three fsyncs, and for each one's collections. A restarted replica's SQL takes 3.5 to 4 processors instead of 1 until it is compiled.
-- **The disk.** The group writes 470 to 600 MiB/s during a build: 160 to 215 for the build, 65 to 90 for merges, 120 for the log and its zeros. One run without faults had 8 ms of slow writes a second for 15 s, where 10 are allowed; then the disk throttled, and
+- **The disk.** The group writes 470 to 600 MiB/s during a build: 160 to 215 for the build, 65 to 90 for merges, 120 for the log and its zeros. One run without faults had 7 ms of slow writes a second for 15 s, where 10 are allowed; then the disk throttled, and
   p99 was 155 ms. Another machine's fsyncs had a p99 of 12 to 18 ms at 300 to 400 MiB/s. A higher rate needs fewer bytes first.
 - **Processors.** Requests take 17 of the about 25 that this kernel uses, 7 of them in the client. Builds, compilers, merges and compactions share the rest.

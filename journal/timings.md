@@ -290,6 +290,74 @@ build memory and recovery, but not their later corrections.
 Every run passed its correctness checks; none was void and none valid. Against the two quiet runs of 0.3.0, the fixes' median rate is about 4% lower and their processor time about 1% higher.
 Three runs do not establish that loss. Hot rows by a secondary unique key, which now take two locks, and transactions were not timed.
 
+## The write tail in the idle class
+
+Probes for [idle-builds.md](idle-builds.md): `probes/run-variants` of the given commits, 3 million rows with faults, unverified, with a cool-down of 1 s and a T0 of 14 or 16 s unless noted. **One run each, and none is valid.**
+Each commit had its own machine. "tmpfs" is a diagnosis and no result.
+
+| Commit | Variant | Rows/s | Write p99 before → during, ms | Withheld, s |
+|---|---|---|---|---|
+| 097fc6e2, before the changes | Default | 66,578 | 8,166 → failed requests | 1,039 |
+| | Control | | 3,060 → failed requests | 1,422 |
+| | Background threads on eight processors | 134,421 | 12.2 → 26.1 | 230 |
+| | A floor of 1.2; T0 9 s | 211,873 | 20.4 → 131 | 114 |
+| | Ten processors for the client; void | 281,713 | 44.7 → 35.3 | 147 |
+| | Default; the disk stalled for 1 s | 134,258 | 5.7 → 1,155 | 49 |
+| a0c40a8a, before the changes | Default | 170,085 | 6.4 → 13.4 | 34 |
+| | tmpfs | 176,887 | 5.1 → 8.4 | 1.5 |
+| | tmpfs, idle class | 159,575 | 4.7 → 6.4 | 0.9 |
+| | tmpfs, less inlining | 179,630 | 4.2 → 7.4 | 4.2 |
+| | tmpfs, one trap and no branch profiles | 178,223 | 4.2 → 10.5 | 7.2 |
+| 0fb61675, idle class with the usual floor; a slow disk | Default | 104,960 | 13.0 → 131 | 106 |
+| | No faults | 101,950 | 9.0 → 197 | 7.6 |
+| | Apply and C1 in the idle class too | 118,953 | 4.9 → 37 | 9.4 |
+| | Less inlining | 162,756 | 6.6 → 13.5 | 6.4 |
+| | A floor of 1.0; T0 9 s | 139,808 | 7.7 → 38.5 | 1.3 |
+| f3c9484e: its own floor, the descriptor table, the warm-up | Default | 106,406 | 6.2 → 15.4 | 42 |
+| | tmpfs | 133,811 | 4.2 → 7.2 | 2.5 |
+| | No faults; the disk throttled after 15 s | 153,849 | 5.0 → 155 | 2.1 |
+| | tmpfs, a floor of 1.0; T0 9 s | 162,136 | 5.8 → 15.0 | 67 |
+| | Control | | 4.6 → 8.3 | 15 |
+| 6c11ff1a | tmpfs, more tasks and credit | 151,345 | 8.5 → 16.4 | 120 |
+| | tmpfs, nice 10 | 173,959 | 4.3 → 9.5 | 38 |
+| | tmpfs, more tasks and credit, no yields | 182,257 | 5.1 → 8.9 | 19 |
+
+Seventeen more runs were stopped by the script, because the host withheld over four processors: two of a0c40a8a (64 and 68 s withheld), all ten on a first machine for 0fb61675 (33 to 110 s), and the last five of 6c11ff1a (33 to 37 s).
+
+### Full runs
+
+`bin/quorate bench main-job --rows 3000000 --t0 16s --no-control --format json`, verified and with the cool-down of 60 s, in the order of the runs. T0 was given, not measured. d56e4c21 also has the other speed work of this period.
+
+| Commit | Rows/s | Write p99 before → during, ms | Read p99 during, ms | Gaps: kill; cut-over, ms | Failed limits | Fsync of the slowest 1%, ms | Written, GiB | CPU, s | Withheld, s |
+|---|---|---|---|---|---|---|---|---|---|
+| 822ea185 | 108,372 | 5.8 → 221 | 9.5 | 69; 22 | Ratio, write window, write p99.9 | 32 | 35.3 | 3,284 | 57.5 |
+| d56e4c21 | 170,891 | 4.9 → 15.8 | 5.1 | 89; 20 | Ratio 3.2 | 12.5 | 35.0 | 2,883 | 9.5 |
+| 822ea185 | 172,088 | 5.2 → 13.8 | 6.3 | 62; 18 | Ratio 2.7 | 5.8 | 33.3 | 2,824 | 3.9 |
+| d56e4c21 | 195,033 | 12.0 → 12.2 | 3.9 | 74; 14 | None in the report, but **a slower start** | 11.8 | 35.4 | 2,771 | 2.8 |
+| 822ea185 | 117,188 | 5.7 → 169 | 3.3 | 74; 12 | Ratio, write window, write p99.9 | 56 | 35.4 | 2,979 | 2.6 |
+| d56e4c21 | 130,546 | 3,079 → 5,646 | 4.9 | 96; 27 | Ratio, write window, write p99.9, cut-over gap | 161 | 35.9 | 2,826 | 1.8 |
+
+**No run was valid, and all were correct.** The fourth report says `valid`, but its p99 before the migration is over twice that of 0.2.0, which the benchmark forbids and the report cannot check.
+The slowest writes of every run waited mostly for the fsync, so this machine shows no gain in the p99, and the ranges of the rates overlap.
+Both runs with a slow start belong to d56e4c21. Their cause was not traced; 822ea185 had one in the series below. Its three failover gaps are 12 to 22 ms longer than those of the preceding runs of 822ea185.
+
+### afa8fc26 against 0.3.0, and the rate of 0.2.0
+
+The same command with `--cool-down 1s --no-verify`:
+
+| Commit | Rows/s | Write p99 before → during, ms | Written, GiB | CPU, s | Withheld, s |
+|---|---|---|---|---|---|
+| afa8fc26 | 158,891 | 8.8 → 16.4 | 25.2 | 1,534 | 57.5 |
+| 822ea185 | 185,844 | 45.4 → 19.1 | 24.2 | 1,360 | 7.0 |
+| afa8fc26 | 197,218 | 9.2 → 13.8 | 24.1 | 1,264 | 0.8 |
+| 822ea185 | 183,821 | 4.6 → 10.6 | 25.0 | 1,314 | 0.6 |
+
+Two pairs show no regression in memory. In the quiet pair 0.3.0 is 7% slower with a lower p99. **They say nothing about a cold table after 140 s.** Two commits between them add compactions to a migration, and are the suspects there:
+2f40ecae compacts scanned keyspaces as usual, and 1fbf4dd8 raises the rate faster while level 0 is behind.
+
+By its source, 0.2.0 gave a build on 32 processors a budget of 2, and of 1 under overload; 0.3.0 has a floor of 0.6. A floor of 1.5 gave the later code [298,000 rows/s](write-tail.md#the-result-and-the-floor-of-builds), and 0.6 gave 180,000,
+so the floor explains the 239,000 to 254,000 of 0.2.0. No run set both to the same value.
+
 ## What went wrong
 
 Omitting the warm-up run was meant to save time, since each run starts new processes. But the first run was the most disturbed one in
