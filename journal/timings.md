@@ -358,6 +358,21 @@ Two pairs show no regression in memory. In the quiet pair 0.3.0 is 7% slower wit
 By its source, 0.2.0 gave a build on 32 processors a budget of 2, and of 1 under overload; 0.3.0 has a floor of 0.6. A floor of 1.5 gave the later code [298,000 rows/s](write-tail.md#the-result-and-the-floor-of-builds), and 0.6 gave 180,000,
 so the floor explains the 239,000 to 254,000 of 0.2.0. No run set both to the same value.
 
+## Transactions of three writes
+
+`bin/quorate bench load --rows 1000000 --writes-per-transaction 3 --seed 1 --format json`, verified, in the order of the runs, before and with the [early reply on hot rows](hot-row-transactions.md). 10,000 transactions a second are offered.
+
+| Commit | Held | Transactions/s | p50; p99; p99.9, ms | Read p99, ms | CPU, s | Withheld, s |
+|---|---|---|---|---|---|---|
+| 822ea185 | No | 6,141 | A backlog | 1.9 | 1,233 | 23.9 |
+| c95a4abf | **Yes** | 10,062 | 2.8; 17.2; 244 | 1.6 | 820 | 2.0 |
+| 822ea185 | No | 7,652 | A backlog | 1.2 | 1,160 | 1.3 |
+| c95a4abf | **Yes** | 10,061 | 2.9; 9.1; 174 | 1.7 | 1,031 | 26.0 |
+| 822ea185 | No | 7,990 | A backlog | 1.6 | 1,156 | 1.4 |
+| c95a4abf | **Yes** | 9,998 | 2.8; 8.0; 17 | 1.7 | 772 | 1.0 |
+
+No run lost or repeated a write. Each measured 10 s, with one seed and no migration. The p99.9 of two runs would break the main job's limit of 100 ms.
+
 ## What went wrong
 
 Omitting the warm-up run was meant to save time, since each run starts new processes. But the first run was the most disturbed one in
