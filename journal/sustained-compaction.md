@@ -11,7 +11,7 @@ In a model of 512 million rows, that halves the bytes of flushes and compactions
 ## Where the time went
 
 `c3f8f2f4`, 32 million rows, throttled to ten minutes, with faults; verified. The method is that of [the runs](headline-runs-0.4.0.md#method). The columns are means from 310 to 415 s, with three replicas serving.
-The last two are `f987fd17`, which has the tiers and the [batches of requests](request-batching.md), on other machines.
+The last two are `1dc3d2e0`, which has the tiers and the [batches of requests](request-batching.md), on other machines.
 
 | Cores of 8 | Primary | A replica | Primary, after | A replica, after |
 |---|---|---|---|---|

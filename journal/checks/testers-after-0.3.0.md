@@ -12,10 +12,14 @@ Models that had written none of the code tested release archives, as separate pr
 | Fixes of recovery and connectors | 3, of which 2 came with the fixes | 49 faults during and after a rolling upgrade; a history of 531,000 operations; equal binary logs of both releases after 244 DDL statements |
 | Fixes of build memory | 4, of which 1 came with a fix | Retries and reverts after restarts |
 | Later fixes of locks, the archive and derived statements | 3, all of which came with the fixes | 27,000 random operations with foreign keys; 15 schedules of table locks beside DDL |
+| Fixes of damaged nodes, restores, unions and derived tables | 4, of which 3 came with the fixes | 6,246 statements beside MySQL and 0.3.0; 13 schedules of lock waits; a repair, an erased disk, a restore and a recovery in sequence |
+| Tiered merges, cold reads, batches and early replies | 2, both of which came with the early replies | 4.9 million row changes and 802 merges, through kills, cancellations, full disks and snapshots; 66 migrations of cold nodes; 21,500 commits on hot rows with failovers and mixed releases; a history of 75,587 operations |
 
-No tester has tried the corrections that followed the last three rows, or the fixes of related tables' cut-overs, renames, deleted rows and rollout pauses.
+The last tester never engaged the throttle of replays, and had batches in only 3 of about 25 samples. It did not drop a table during a merge.
 
-No tester covered power loss, full disks, partitions of the HTTP ports or between a router and a node, cursors across a failover, rollouts across restores, or peak load.
+No tester has tried the corrections that followed the last five rows, except for the early replies, or the fixes of related tables' cut-overs, renames, deleted rows and rollout pauses.
+
+No tester covered power loss, partitions of the HTTP ports or between a router and a node, cursors across a failover, rollouts across restores, or peak load.
 
 ## The scripts of the 88 known bugs
 
@@ -37,6 +41,10 @@ The fix of `child-insert-locks-whole-parent-row` was undone afterwards. The scri
 | `LargeTransactionHeapTest` | Its histogram moved to `LiveObjects`. | As strict, now that an unreadable histogram fails again |
 | `AlterQueryTest` | Expects `RENAME COLUMN`, in the same order. | Right and as strict |
 | `FaultBenchIT` | The text of one seeded defect follows a new signature. | Right and as strict |
+| `Level0MergerTest` | Replaced by `TieredMergerTest`, with the class that it tested. | **Looser by design:** the bound on space is 28% instead of 10%, and throttled builds now use the tiers too. The cases of crashes, refusals, scans and backlogs remain. |
+| `PendingImageTest`, `TransactionTest` | Their waiting `UPDATE` has a condition now, since one without is answered early. | The assertions are unchanged, and apply to fewer statements. |
+| `RestoredRolloutIT` | The cancellation no longer requires g2 to start first. | Otherwise as strict |
+| `DiskFaultIT`, `DirectoryLayoutIT`, `CompactionDeferralTest`, `ApplyAfterDamageTest`, `SnapshotTransferTest`, `LookupFallbackTest`, `TreeShapeTest` | [Setup or waits](test-determinism-0.4.0.md) | As strict |
 | The script `operator/way-back-filter-lost-at-restart` | A copy adds the manual's new line in the option file; the original types the former statements and exits with 1. | As strict; the copy fails on 0.3.0. |
 
 ## Leads
@@ -53,3 +61,7 @@ Seen once or read, and not fixed. [Others](leads-wrong-answers.md) are settled.
 - A clock conflict that is seen during an outage of the archive is lost at a failover.
 - `MODIFY ... JSON` accepts the number `0e400`, at which a replica stops. `SHOW MIGRATIONS` takes seconds with very large definitions.
 - A recording of `foreign-key-definitions.sql` on MySQL 8.4.2 gave 1452 for a statement that the file has as successful.
+- A replay is slowed from 12 files in level 0, and the group's writes only from 40. A group that runs between these could leave a returning replica behind.
+- One early reply makes the primary's reads of every table wait for that commit.
+- `group create` with one node of 0.3.0 among five formed a healthy group, and did not exit with 0 within 90 s.
+- Under faults during merges, RocksDB prints `RocksDBExceptionJni::ThrowNew/StatusJni - Error: unexpected exception!`, with no other effect seen.
