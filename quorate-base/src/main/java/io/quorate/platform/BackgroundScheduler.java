@@ -14,8 +14,8 @@ import org.slf4j.LoggerFactory;
  * Keeps the background threads of this process out of the way of requests (journal/background-scheduling.md).
  *
  * <p>Requests eventually wait for flushes, compactions and the compiler, so those threads have a low priority only
- * while there is spare processor time, and starved ones get a {@link ProcessorFloor}. A thread in the idle class can delay a
- * safepoint, so those that run Java code leave it before each collection. A process has at most one instance, which one thread uses.
+ * while there is spare processor time, and starved ones get a {@link ProcessorFloor}. No thread that runs Java code is in the idle class, because it would delay safepoints. A
+ * process has at most one instance, which one thread uses.
  */
 public final class BackgroundScheduler {
     public static final Duration ADJUSTMENT_INTERVAL = Duration.ofMillis(100);
@@ -29,19 +29,16 @@ public final class BackgroundScheduler {
     private static final int MIN_SPARE_INTERVAL_COUNT = 3;
 
     private static volatile boolean hasSpareTime;
-    private static volatile boolean allowsIdleWork;
     private static volatile boolean isMachineBusy;
 
     /** False in a process without an instance, such as a node of the small profile. */
     private static volatile boolean isAdjusting;
 
     private final boolean hasOperatorPriority = SchedulingClass.readNiceValue() != 0;
-    private final boolean canRaisePriority = probePermission();
     private final ThreadClassifier classifier = new ThreadClassifier(
-            new ProcessThreads.Current(), Runtime.getRuntime().availableProcessors(), canRaisePriority);
+            new ProcessThreads.Current(), Runtime.getRuntime().availableProcessors(), probePermission());
     private final @Nullable ThreadPlacement placement;
     private final BusyDetector busyDetector = new BusyDetector();
-    private @Nullable CollectionForecast collectionForecast;
     private long adjustmentNanos = System.nanoTime();
     private SpareTime lastSpareTime = SpareTime.UNKNOWN;
     private int spareIntervalCount;
@@ -127,21 +124,6 @@ public final class BackgroundScheduler {
         }
     }
 
-    /**
-     * Runs builds, flushes and merges in the idle class while there is spare time. For a host on which several nodes do
-     * that work at once (journal/idle-builds.md). Must precede the first {@link #adjustThreads}.
-     */
-    public void allowIdleWork() {
-        collectionForecast = new CollectionForecast();
-        classifier.allowIdleWork();
-        allowsIdleWork = canRaisePriority;
-    }
-
-    /** Returns whether the workers of this process are in the idle class, unless they starve or a collection is imminent. */
-    public static boolean areWorkersIdleClass() {
-        return allowsIdleWork && hasSpareTime;
-    }
-
     /** Like {@link #adjustThreads(boolean)}, for a process that always needs its optimized code soon. */
     public void adjustThreads() {
         adjustThreads(true);
@@ -161,9 +143,6 @@ public final class BackgroundScheduler {
         }
         try {
             hasSpareTime = measureSpareTime();
-            if (collectionForecast != null) {
-                classifier.setCollectionImminent(collectionForecast.pollImminence());
-            }
             long previousNanos = adjustmentNanos;
             adjustmentNanos = System.nanoTime();
             classifier.classifyThreads(adjustmentNanos - previousNanos, hasSpareTime);

@@ -15,8 +15,6 @@ import org.jspecify.annotations.Nullable;
 /** Selects and applies the scheduling class of each thread of a process. Not thread-safe. */
 final class ThreadClassifier {
     private static final String COMPACTION_NAME = "rocksdb:low";
-    private static final String FLUSH_NAME = "rocksdb:high";
-    private static final String MERGE_NAME = "store-merge";
 
     /** A new thread has the name of its creator at first, so it is classified more than once. */
     static final int CLASSIFICATION_COUNT = 2;
@@ -25,12 +23,6 @@ final class ThreadClassifier {
     private static final Duration COMPACTION_DEFICIT = Duration.ofSeconds(2);
 
     private static final Duration WORKER_DEFICIT = Duration.ofMillis(250);
-
-    /**
-     * In processors. A thread in the idle class often waits for longer than it runs, although a paced build gets its whole
-     * budget, so that class is left only below this rate.
-     */
-    private static final double MIN_IDLE_RATE = 0.4;
 
     private static final Pattern COLLECTOR_NAME = Pattern.compile("VM Thread|GC Thread#\\d+");
 
@@ -51,13 +43,8 @@ final class ThreadClassifier {
     private final boolean allowsRealTime;
     private final ProcessorFloor compactionFloor;
     private final ProcessorFloor workerFloor;
-    private final ProcessorFloor idleWorkerFloor = new ProcessorFloor(MIN_IDLE_RATE, WORKER_DEFICIT);
-    private final ProcessorFloor flushFloor = new ProcessorFloor(MIN_IDLE_RATE, WORKER_DEFICIT);
-    private final ProcessorFloor mergeFloor = new ProcessorFloor(MIN_IDLE_RATE, WORKER_DEFICIT);
     private final Map<Long, ThreadState> statesById = new HashMap<>();
     private SchedulingClass lowCompilerClass = SchedulingClass.BATCH;
-    private boolean allowsIdleWork;
-    private boolean isCollectionImminent;
 
     /** {@code canRaisePriority} is whether a thread may return to nice 0. */
     ThreadClassifier(ProcessThreads threads, int processorCount, boolean canRaisePriority) {
@@ -73,25 +60,11 @@ final class ThreadClassifier {
         lowCompilerClass = isUrgent ? SchedulingClass.BATCH : SchedulingClass.IDLE;
     }
 
-    /** See {@link BackgroundScheduler#allowIdleWork}. */
-    void allowIdleWork() {
-        allowsIdleWork = true;
-    }
-
-    /** While a collection is imminent, no thread that runs Java code is in the idle class. */
-    void setCollectionImminent(boolean isImminent) {
-        isCollectionImminent = isImminent;
-    }
-
     /** {@code intervalNanos} is the time since the previous call. */
     void classifyThreads(long intervalNanos, boolean hasSpareTime) throws IOException {
         updateThreadList();
-        measureThreads(COMPACTION_NAME, intervalNanos, compactionFloor);
-        measureThreads(WORKER_NAME, intervalNanos, workerFloor, idleWorkerFloor);
-        if (allowsIdleWork) {
-            measureThreads(FLUSH_NAME, intervalNanos, flushFloor);
-            measureThreads(MERGE_NAME, intervalNanos, mergeFloor);
-        }
+        measureThreads(COMPACTION_NAME, compactionFloor, intervalNanos);
+        measureThreads(WORKER_NAME, workerFloor, intervalNanos);
         statesById.forEach((threadId, state) -> {
             SchedulingClass selected = selectClass(state.name, hasSpareTime && canRaisePriority);
             if (selected != state.requestedClass) {
@@ -126,7 +99,7 @@ final class ThreadClassifier {
         }
     }
 
-    private void measureThreads(String name, long intervalNanos, ProcessorFloor... floors) {
+    private void measureThreads(String name, ProcessorFloor floor, long intervalNanos) {
         long processorNanos = 0;
         int runnableCount = 0;
         for (Map.Entry<Long, ThreadState> entry : statesById.entrySet()) {
@@ -142,19 +115,16 @@ final class ThreadClassifier {
                 state.processorNanos = activity.processorNanos();
             }
         }
-        for (ProcessorFloor floor : floors) {
-            floor.recordInterval(intervalNanos, processorNanos, runnableCount);
-        }
+        floor.recordInterval(intervalNanos, processorNanos, runnableCount);
     }
 
     private SchedulingClass selectClass(String threadName, boolean canLowerPriority) {
         return switch (threadName) {
-            case WORKER_NAME -> selectWorkerClass(canLowerPriority);
+            case WORKER_NAME -> applyFloor(workerFloor, SchedulingClass.BATCH);
             case KEY_SCANNER_NAME, "warm-up" -> SchedulingClass.BATCH;
             case COMPACTION_NAME ->
                 applyFloor(compactionFloor, canLowerPriority ? SchedulingClass.IDLE : SchedulingClass.BULK);
-            case FLUSH_NAME -> canLowerPriority ? selectLowClass(flushFloor, false) : SchedulingClass.BULK;
-            case MERGE_NAME -> canLowerPriority ? selectLowClass(mergeFloor, true) : SchedulingClass.BULK;
+            case "rocksdb:high", "store-merge" -> canLowerPriority ? SchedulingClass.BATCH : SchedulingClass.BULK;
             case "C2 CompilerThre" -> canLowerPriority ? lowCompilerClass : SchedulingClass.BULK;
             case "apply", "apply-writer", "store-maintenan", "log-reader", "C1 CompilerThre", HANDSHAKE_NAME ->
                 SchedulingClass.BULK;
@@ -167,19 +137,6 @@ final class ThreadClassifier {
                         ? SchedulingClass.REAL_TIME
                         : SchedulingClass.NORMAL;
         };
-    }
-
-    private SchedulingClass selectWorkerClass(boolean canLowerPriority) {
-        return allowsIdleWork && canLowerPriority && idleWorkerFloor.getLevel() != ProcessorFloor.Level.RAISED
-                ? selectLowClass(idleWorkerFloor, true)
-                : applyFloor(workerFloor, SchedulingClass.BATCH);
-    }
-
-    /** Linux wakes a request thread on a processor that runs only idle-class threads as if that were free. */
-    private SchedulingClass selectLowClass(ProcessorFloor floor, boolean runsJavaCode) {
-        return allowsIdleWork && floor.getLevel() == ProcessorFloor.Level.LOW && !(runsJavaCode && isCollectionImminent)
-                ? SchedulingClass.IDLE
-                : SchedulingClass.BATCH;
     }
 
     private static SchedulingClass applyFloor(ProcessorFloor floor, SchedulingClass lowClass) {

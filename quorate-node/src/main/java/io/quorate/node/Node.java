@@ -148,9 +148,6 @@ public final class Node implements AutoCloseable {
             DescriptorTable.reserveEntries();
             BackgroundScheduler scheduler = new BackgroundScheduler(options.isThreadPlacementEnabled());
             boolean isHostShared = options.isHostShared();
-            if (isHostShared) {
-                scheduler.allowIdleWork();
-            }
             resources.register(PeriodicTask.start(
                     "schedule threads",
                     BackgroundScheduler.ADJUSTMENT_INTERVAL,

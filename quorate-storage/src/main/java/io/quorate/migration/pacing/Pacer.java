@@ -3,7 +3,6 @@ package io.quorate.migration.pacing;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.quorate.platform.BackgroundScheduler;
 import io.quorate.platform.IoBudget;
 import java.time.InstantSource;
 import java.util.Collections;
@@ -13,7 +12,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,7 +65,6 @@ public final class Pacer {
     private final IoBudget ioBudget;
     private final int workerCount;
     private final BuildMemory memory;
-    private final BooleanSupplier idleClassDetector;
     private double loadedBudget = MIN_BUDGET;
     /** The time without slow requests after which their share is back at {@link #TARGET_EXCESS}. */
     private double recoveryNanos;
@@ -95,11 +92,6 @@ public final class Pacer {
     }
 
     Pacer(int workerCount, IoBudget ioBudget, InstantSource clock) {
-        this(workerCount, ioBudget, clock, BackgroundScheduler::areWorkersIdleClass);
-    }
-
-    Pacer(int workerCount, IoBudget ioBudget, InstantSource clock, BooleanSupplier idleClassDetector) {
-        this.idleClassDetector = idleClassDetector;
         this.ioBudget = new SpacedWrites(ioBudget, () -> getWriteRate(System.nanoTime()), System::nanoTime);
         this.workerCount = workerCount;
         memory = new BuildMemory(workerCount);
@@ -177,11 +169,6 @@ public final class Pacer {
         return throttleReason;
     }
 
-    /** Returns whether the tasks in the node run in Linux's idle class (journal/idle-builds.md). */
-    boolean isIdleClassUsed() {
-        return idleClassDetector.getAsBoolean();
-    }
-
     BuildMemory getMemory() {
         return memory;
     }
@@ -214,7 +201,7 @@ public final class Pacer {
             return pauseNanos;
         }
         adjustBudgetIfDue(nowNanos);
-        long delayNanos = workerTime.reserve((long) (workNanos / getBudget(nowNanos)), nowNanos, isIdleClassUsed());
+        long delayNanos = workerTime.reserve((long) (workNanos / getBudget(nowNanos)), nowNanos);
         return Math.max(delayNanos, pauseEndNanos - nowNanos);
     }
 

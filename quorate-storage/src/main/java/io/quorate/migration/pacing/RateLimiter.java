@@ -6,18 +6,14 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 final class RateLimiter {
     private static final long BURST_NANOS = MILLISECONDS.toNanos(20);
 
-    /** Work in the idle class waits for processors, and makes up for that afterwards without delaying requests. */
-    private static final long IDLE_CLASS_CREDIT_NANOS = MILLISECONDS.toNanos(300);
-
     private long availableNanos = System.nanoTime();
 
     /**
      * Reserves {@code costNanos} and returns the nanoseconds to sleep. Sleeps are few and long, because the scheduler
      * tends to wake a thread on a processor that is busy.
      */
-    synchronized long reserve(long costNanos, long nowNanos, boolean isIdleClass) {
-        long creditNanos = isIdleClass ? IDLE_CLASS_CREDIT_NANOS : BURST_NANOS;
-        long delayNanos = Math.max(availableNanos - nowNanos, -creditNanos) + costNanos;
+    synchronized long reserve(long costNanos, long nowNanos) {
+        long delayNanos = Math.max(availableNanos - nowNanos, -BURST_NANOS) + costNanos;
         availableNanos = nowNanos + delayNanos;
         return delayNanos < BURST_NANOS ? 0 : delayNanos;
     }

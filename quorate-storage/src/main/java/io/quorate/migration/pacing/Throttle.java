@@ -274,11 +274,7 @@ public final class Throttle {
                         && runningTaskCount
                                 <= WORKER_TASKS_PER_PROCESSOR * WORKER_TIME_DIVISOR * pacer.getBudget(nowNanos)
                 : runningTaskCount
-                        <= Math.min(pacer.getWorkerCount(), getNodeTasksPerProcessor() * pacer.getBudget(nowNanos));
-    }
-
-    private int getNodeTasksPerProcessor() {
-        return pacer.isIdleClassUsed() ? WORKER_TASKS_PER_PROCESSOR : NODE_TASKS_PER_PROCESSOR;
+                        <= Math.min(pacer.getWorkerCount(), NODE_TASKS_PER_PROCESSOR * pacer.getBudget(nowNanos));
     }
 
     /**
@@ -378,11 +374,7 @@ public final class Throttle {
                 finishSlice();
             }
             if (nowNanos - yieldNanos >= YIELD_INTERVAL_NANOS) {
-                // In the idle class, a yield would pass the processor to a compiler or a compaction for its whole time
-                // slice.
-                if (!pacer.isIdleClassUsed()) {
-                    BackgroundScheduler.yieldProcessor();
-                }
+                BackgroundScheduler.yieldProcessor();
                 yieldNanos = nanoClock.getAsLong();
             }
         }
