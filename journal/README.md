@@ -157,6 +157,7 @@ time; the [manual](../README.md#documentation) describes the present. [bugs/](bu
 
 - [Timings after release 0.2.0](timings.md)
 - [The headline runs after release 0.3.0](headline-runs-0.4.0.md)
+- [Builds in the idle class, and two stalls](idle-builds.md)
 - [The headline runs and the long copy of release 0.3.0](headline-runs.md)
 - [The speed of the main job](main-job-speed.md)
 - [Where the time of the main job goes](time-breakdown.md)

@@ -63,7 +63,7 @@ that no longer does. Their updates now have a condition on the pending value, an
 
 ## Results
 
-The trace above has the gain of this one change: 1.5, 4.1 and 4.5 times the transactions. A slow disk inflates it. **No run was on a quiet host, and none held the offered load.**
+The trace above has the gain of this one change: 1.5, 4.1 and 4.5 times the transactions. A slow disk inflates it. None of these runs was on a quiet host. On one, [all three runs held the load](timings.md#transactions-of-three-writes), and none of 0.3.0 did.
 
 With the data in `tmpfs`, 2,000 rows, 16,500 writes/s and a load average of 147 to 206, the early reply completed 780, 611 and 1,693 transactions/s. The earlier code completed 286 and 786, and its second run
 gave no report, for a reason that was not recorded. A raised `nice` priority did not make the traces quieter.

@@ -1,6 +1,7 @@
 # Builds in the idle class, and two stalls
 
-**Decision: on a host that several nodes share, builds, flushes and merges run in Linux's idle class, except just before a collection. A node grows its descriptor table at its start, and warms up at the latest group version.**
+**Decision: a node grows its descriptor table at its start, and warms up at the latest group version. Running builds in Linux's idle class on a shared host was undone after `d56e4c21`.**
+That class shortened the tail only on tmpfs. On a disk it showed no gain, its three failover gaps were 12 to 22 ms longer, and a safepoint that nothing predicts can wait for a starved thread while the thread that would raise its class is stopped too.
 The ratio of the write p99 is still missed on the disk, **and the control without a migration misses it too.** The [full runs](timings.md#full-runs-1) waited for the fsync, and show no gain in the p99. [timings.md](timings.md#the-write-tail-in-the-idle-class) has every run.
 
 ## When the slowest writes occur
@@ -36,7 +37,7 @@ and this kernel also packs threads onto running vCPUs. A processor that runs onl
 
 | Change | Its own effect |
 |---|---|
-| **The idle class** for the threads of builds, flushes and merges, while time is spare | The second and third columns above, at 177,000 and 160,000 rows/s. That probe had neither a floor nor a forecast. |
+| **The idle class** (undone, with the next three rows) for the threads of builds, flushes and merges, while time is spare | The second and third columns above, at 177,000 and 160,000 rows/s. That probe had neither a floor nor a forecast. |
 | They return to nice 10 when the eden space is almost full, and for 2 s after any other collection | [That class had delayed safepoints](background-scheduling.md#nice-10-with-a-lower-budget) by up to 97 ms. The mean time to reach one is now 0.1 to 0.9 ms on a quiet host; it was 0.4 to 0.9 without the forecast, so no gain is shown. It bounds the risk, except for a safepoint that nothing predicts on a host that has just become saturated. |
 | Their floor is 0.4 processors there | The usual floor, half of the runnable time, apparently moved paced builds back to nice 10: one run had the old waits of 1.9 and 1.7. |
 | Five tasks for each processor of the budget instead of two, 300 ms of credit instead of 20, and no yields | Without these the builds got 1.7 to 2.1 processors of their 3, and the rate fell to 134,000 rows/s. With them 182,000, at 5.1 → 8.9 ms; at nice 10 on that host 174,000, at 4.3 → 9.5 ms. Not separated. |
@@ -44,7 +45,7 @@ and this kernel also packs threads onto running vCPUs. A processor that runs onl
 | **The warm-up** raises its scratch store from group version 1 to the latest | The history of a cut-over, and since version 5 its split into statements, had run as cold code during the hold. The hold fell from 13 to 19 ms (five runs) to 7 to 9 (six; 15 on a busy host), and the gap from 13 to 28 ms to 11 to 15 (20 on that host, 44 in a stall of the disk). Other commits came between those runs, and the full runs had gaps of 14 to 27 ms. |
 | The replication thread passes a reading to the pacer without its monitor | Two runs had a stall of 4 ms or more there, behind a preempted worker. Not timed. |
 
-A node that is alone on its host keeps its classes and its pacing. Large tables are built by the worker process there, which is in the idle class already.
+On a node that is alone on its host, the worker process builds large tables, and is in the idle class already.
 
 ## What failed
 
