@@ -68,6 +68,7 @@ final class NodeConnection extends SimpleChannelInboundHandler<ByteBuf> implemen
         this.route = route;
         this.evictionAction = evictionAction;
         multiplexer = new Multiplexer(eventLoop, this);
+        multiplexer.setTick(() -> 1000 * io.quorate.base.Tune.get("router", 0));
     }
 
     /** Opens a stream, whose writes are sent after the login. The first call starts connecting. */

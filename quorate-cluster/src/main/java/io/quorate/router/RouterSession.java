@@ -114,7 +114,18 @@ final class RouterSession implements CommandHandler, NodeStream.Listener {
         state.observeIndex(getObservedIndexes().getOrDefault(group.getName(), 0L));
         policy = writable
                 ? new RoutePolicy.Write()
-                : new RoutePolicy.Read(sessionId, router.config().zone());
+                : new RoutePolicy.Read((sessionId >>> 2) | (long) findLoopIndex() << 62, router.config().zone());
+    }
+
+    private int findLoopIndex() {
+        int index = 0;
+        for (var loop : eventLoop.parent()) {
+            if (loop.equals(eventLoop)) {
+                break;
+            }
+            index++;
+        }
+        return index;
     }
 
     /** Has a node check the login. */

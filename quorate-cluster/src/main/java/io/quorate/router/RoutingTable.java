@@ -55,6 +55,8 @@ record RoutingTable(
     Route selectReadRoute(long sessionId, @Nullable String zone, Set<Route> failedRoutes) {
         Route best = null;
         long bestScore = -1;
+        long position = (sessionId >>> 40) * replicas.size() >>> 24;
+        String preferred = io.quorate.base.Tune.get("affinity", 0) == 0 || replicas.isEmpty() ? null : replicas.get((int) position).nodeId();
         for (Route replica : replicas) {
             long hash = Hashing.komihash5_0()
                     .hashLongLongToLong(sessionId, replica.nodeId().hashCode());
@@ -62,7 +64,7 @@ record RoutingTable(
                     < 0x1p32 * sessionShares.getOrDefault(replica.nodeId(), FULL_SHARE);
             long score = (admitted ? 2L << Integer.SIZE : 0)
                     + (replica.zone().equals(zone) ? 1L << Integer.SIZE : 0)
-                    + (hash >>> Integer.SIZE);
+                    + (replica.nodeId().equals(preferred) ? 0xffffffffL : hash >>> Integer.SIZE);
             if (score > bestScore && !failedRoutes.contains(replica)) {
                 best = replica;
                 bestScore = score;

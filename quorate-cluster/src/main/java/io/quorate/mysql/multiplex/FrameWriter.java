@@ -20,6 +20,8 @@ final class FrameWriter {
     private @Nullable Channel connection;
     private @Nullable ByteBuf batch;
     private boolean closed;
+    boolean isTicking;
+    java.util.function.LongSupplier tickNanos = () -> 0;
 
     FrameWriter(EventLoop eventLoop) {
         this.eventLoop = eventLoop;
@@ -70,7 +72,13 @@ final class FrameWriter {
     private ByteBuf getBatch() {
         if (batch == null) {
             batch = ByteBufAllocator.DEFAULT.ioBuffer(INITIAL_BATCH_BYTES);
-            eventLoop.execute(flushTask);
+            long tick = tickNanos.getAsLong();
+            isTicking = tick > 0;
+            if (isTicking) {
+                var _ = eventLoop.schedule(flushTask, tick - Math.floorMod(System.nanoTime(), tick), java.util.concurrent.TimeUnit.NANOSECONDS);
+            } else {
+                eventLoop.execute(flushTask);
+            }
         }
         return batch;
     }

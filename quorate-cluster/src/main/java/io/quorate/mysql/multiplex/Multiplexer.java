@@ -100,7 +100,13 @@ public final class Multiplexer extends SimpleChannelInboundHandler<ByteBuf> {
             }
         }
         // Responses need not wait until the event loop has served its other connections.
-        writer.flushFrames();
+        if (!writer.isTicking) {
+            writer.flushFrames();
+        }
+    }
+
+    public void setTick(java.util.function.LongSupplier tickNanos) {
+        writer.tickNanos = tickNanos;
     }
 
     @Override

@@ -70,6 +70,7 @@ final class RouterConnections implements LoginHandler {
                         context.limits(),
                         // A router watches through a connection of its own, which runs no statements.
                         connection -> new RouterStream(context, connection, publisher, assignment::release)));
+        multiplexer.setTick(() -> 1000 * io.quorate.base.Tune.get("node", 0));
         // The multiplexer consumes all further input. The connection still handles errors and counts toward the limit.
         channel.pipeline()
                 .addBefore(channel.pipeline().context(handshake.getConnection()).name(), null, multiplexer);
