@@ -100,6 +100,45 @@ class DeferredDependencyTest extends EngineTestBase {
         assertThat(getSummary(dependent)).isEqualTo("ok 1");
     }
 
+    /** The transaction holds the row already, so the statement's one new lock is a unique key or a range. */
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = ';',
+            value = {
+                "REPEATABLE READ; name = 'a'; UPDATE t SET n = 9 WHERE name = 'a' AND n = 6",
+                "READ COMMITTED; name = 'a'; UPDATE t SET n = 9 WHERE name = 'a' AND n = 6",
+                "READ COMMITTED; id = 1; UPDATE t SET n = n + 1 WHERE id > 0 AND n < 3"
+            })
+    void delaysReplyThatFindsAHeldRowByAnotherLock(String isolationLevel, String pendingCondition, String update) {
+        second.executeAll(
+                "SET SESSION TRANSACTION ISOLATION LEVEL " + isolationLevel,
+                "BEGIN",
+                "UPDATE t SET n = 1 WHERE id = 2");
+        log.pauseCommits();
+        var _ = first.startStatement("UPDATE t SET n = 5 WHERE " + pendingCondition);
+        assertThat(second.execute(INCREMENT)).isEqualTo("ok 1");
+
+        var dependent = second.startStatement(update);
+
+        assertNoReply(dependent);
+        log.resumeCommits();
+        assertThat(getSummary(dependent)).isEqualTo("ok 1");
+    }
+
+    @Test
+    void doesNotEvaluateAScanOnTheImagesOfAnotherTable() {
+        first.executeAll("CREATE TABLE other (id INT PRIMARY KEY, m INT, label VARCHAR(9))");
+        deferDependency(
+                "SET SESSION TRANSACTION ISOLATION LEVEL READ COMMITTED",
+                "BEGIN",
+                "INSERT INTO other VALUES (5, 0, 'x')");
+
+        var dependent = second.startStatement("UPDATE other SET m = m + 1 WHERE id > 0");
+
+        log.resumeCommits();
+        assertThat(getSummary(dependent)).isEqualTo("ok 1");
+    }
+
     /** Compares each early reply with the reply after every prefix of the pending writes, which a failover could leave. */
     @Test
     void earlyReplyIsTheSameAfterEveryPrefixOfPendingWrites() {

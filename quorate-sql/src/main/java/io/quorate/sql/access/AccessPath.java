@@ -124,6 +124,11 @@ public final class AccessPath {
         return uniqueLookup && hasSinglePrefix();
     }
 
+    /** Returns whether every execution reads one row by its primary key, and nothing else. */
+    public boolean isSingleRowLookup() {
+        return isPrimaryLookup() && hasSinglePrefix() && !hasCandidates();
+    }
+
     boolean isUniqueLookup() {
         return uniqueLookup;
     }

@@ -117,11 +117,13 @@ record DataStatementExecutor(StatementRunner runner, Execution execution) {
                 }
 
                 int acquisitionCount = transaction.getLocks().getAcquisitionCount();
+                int lockPosition = transaction.getLocks().getLockPosition();
                 result = executeWrite(write, statement);
                 checkLayouts();
                 if (transactions.isMultiStatement()
                         && write instanceof UpdatePlan update
                         && transaction.getLocks().getAcquisitionCount() == acquisitionCount + 1
+                        && transaction.getLocks().getLockPosition() == lockPosition + 1
                         && transaction.getUndoPosition() == undoPosition + 1) {
                     update.deferDependency(execution);
                 }

@@ -69,6 +69,11 @@ final class RowSelector {
         return rows;
     }
 
+    /** See {@link AccessPath#isSingleRowLookup}. */
+    boolean isSingleRowLookup() {
+        return read.path().isSingleRowLookup();
+    }
+
     /** Returns whether the WHERE clause, which must have no subquery, holds for {@code row}. */
     boolean matchesRow(@Nullable Object[] row, ExecutionContext context) {
         return read.path().getFilter().isTrue(row, context);

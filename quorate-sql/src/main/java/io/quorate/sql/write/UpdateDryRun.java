@@ -24,6 +24,7 @@ record UpdateDryRun(TableLayout table, RowSelector selector, List<ColumnAssignme
             Statement.Update statement, TableLayout table, RowSelector selector, List<ColumnAssignment> assignments) {
         Node where = statement.selection().where();
         boolean isSupported = where != null
+                && selector.isSingleRowLookup()
                 && isSupported(where)
                 && statement.selection().orderBy().isEmpty()
                 && statement.assignments().stream().allMatch(assignment -> isSupported(assignment.value()))

@@ -71,7 +71,7 @@ public final class UpdatePlan implements WritePlan {
     }
 
     /**
-     * Follows an execution that has acquired one lock and changed one row. Its reply does not wait for the row's pending
+     * Follows an execution that has changed one row, and acquired only the lock of that row, which it did not hold before. Its reply does not wait for the row's pending
      * commits if it would be the same after the loss of any of them.
      */
     public void deferDependency(ExecutionContext context) {
