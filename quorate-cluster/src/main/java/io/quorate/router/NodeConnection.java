@@ -87,8 +87,8 @@ final class NodeConnection extends SimpleChannelInboundHandler<ByteBuf> implemen
         int allowedNanos = flushInterval.computeNanos(nowNanos);
         int intervalNanos = isNodeBusy ? allowedNanos : 0;
         multiplexer.setFlushIntervals(
-                isPrimary ? Math.min(intervalNanos, FlushInterval.MAX_NANOS / 2) : intervalNanos,
-                isPrimary ? 0 : intervalNanos);
+                isPrimary ? Math.min(intervalNanos, (int) io.quorate.base.Tune.get("router", 1) << 20) : intervalNanos,
+                isPrimary ? Math.min(intervalNanos, (int) io.quorate.base.Tune.get("node", 0) << 20) : intervalNanos);
     }
 
     void recordResponse(long latencyNanos) {

@@ -269,7 +269,7 @@ final class CommitPipeline implements CommitService {
         if (lastAppendedIndex != previousIndex) {
             admission.recordAppend(lastAppendedIndex);
             nextBatchNanos = nowNanos + requestCount * PACING_NANOS_PER_REQUEST;
-            holdTimer = executor.scheduleInput(this::drainRequests, MAX_HOLD_NANOS);
+            holdTimer = executor.scheduleInput(this::drainRequests, 1000 * io.quorate.base.Tune.get("hold", 1000));
             return;
         }
         holdTimer = null;
