@@ -14,8 +14,8 @@ import org.slf4j.LoggerFactory;
  * Keeps the background threads of this process out of the way of requests (journal/background-scheduling.md).
  *
  * <p>Requests eventually wait for flushes, compactions and the compiler, so those threads have a low priority only
- * while there is spare processor time, and starved ones get a {@link ProcessorFloor}. No thread that runs Java code is in the idle class, because it would delay safepoints. A
- * process has at most one instance, which one thread uses.
+ * while there is spare processor time, and starved ones get a {@link ProcessorFloor}. A thread in the idle class can delay a
+ * safepoint, so those that run Java code leave it before each collection. A process has at most one instance, which one thread uses.
  */
 public final class BackgroundScheduler {
     public static final Duration ADJUSTMENT_INTERVAL = Duration.ofMillis(100);
@@ -39,6 +39,7 @@ public final class BackgroundScheduler {
             new ProcessThreads.Current(), Runtime.getRuntime().availableProcessors(), probePermission());
     private final @Nullable ThreadPlacement placement;
     private final BusyDetector busyDetector = new BusyDetector();
+    private @Nullable CollectionForecast collectionForecast;
     private long adjustmentNanos = System.nanoTime();
     private SpareTime lastSpareTime = SpareTime.UNKNOWN;
     private int spareIntervalCount;
@@ -124,6 +125,15 @@ public final class BackgroundScheduler {
         }
     }
 
+    /**
+     * Runs builds, flushes and merges in the idle class while there is spare time. For a host on which several nodes do
+     * that work at once (journal/idle-builds.md). Must precede the first {@link #adjustThreads}.
+     */
+    public void allowIdleWork() {
+        collectionForecast = new CollectionForecast();
+        classifier.allowIdleWork();
+    }
+
     /** Like {@link #adjustThreads(boolean)}, for a process that always needs its optimized code soon. */
     public void adjustThreads() {
         adjustThreads(true);
@@ -143,6 +153,9 @@ public final class BackgroundScheduler {
         }
         try {
             hasSpareTime = measureSpareTime();
+            if (collectionForecast != null) {
+                classifier.setCollectionImminent(collectionForecast.pollImminence());
+            }
             long previousNanos = adjustmentNanos;
             adjustmentNanos = System.nanoTime();
             classifier.classifyThreads(adjustmentNanos - previousNanos, hasSpareTime);

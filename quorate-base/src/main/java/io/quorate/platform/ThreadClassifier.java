@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 /** Selects and applies the scheduling class of each thread of a process. Not thread-safe. */
 final class ThreadClassifier {
     private static final String COMPACTION_NAME = "rocksdb:low";
+    private static final String FLUSH_NAME = "rocksdb:high";
+    private static final String MERGE_NAME = "store-merge";
 
     /** A new thread has the name of its creator at first, so it is classified more than once. */
     static final int CLASSIFICATION_COUNT = 2;
@@ -43,8 +45,12 @@ final class ThreadClassifier {
     private final boolean allowsRealTime;
     private final ProcessorFloor compactionFloor;
     private final ProcessorFloor workerFloor;
+    private final ProcessorFloor flushFloor;
+    private final ProcessorFloor mergeFloor;
     private final Map<Long, ThreadState> statesById = new HashMap<>();
     private SchedulingClass lowCompilerClass = SchedulingClass.BATCH;
+    private boolean allowsIdleWork;
+    private boolean isCollectionImminent;
 
     /** {@code canRaisePriority} is whether a thread may return to nice 0. */
     ThreadClassifier(ProcessThreads threads, int processorCount, boolean canRaisePriority) {
@@ -53,6 +59,8 @@ final class ThreadClassifier {
         allowsRealTime = processorCount >= MIN_PROCESSOR_COUNT_FOR_REAL_TIME;
         compactionFloor = new ProcessorFloor(Math.min(processorCount / 4.0, 2), COMPACTION_DEFICIT);
         workerFloor = new ProcessorFloor(Math.min(processorCount / 10.0, 1), WORKER_DEFICIT);
+        flushFloor = new ProcessorFloor(1, WORKER_DEFICIT);
+        mergeFloor = new ProcessorFloor(1, WORKER_DEFICIT);
     }
 
     /** See {@link BackgroundScheduler#adjustThreads(boolean)}. */
@@ -60,11 +68,25 @@ final class ThreadClassifier {
         lowCompilerClass = isUrgent ? SchedulingClass.BATCH : SchedulingClass.IDLE;
     }
 
+    /** See {@link BackgroundScheduler#allowIdleWork}. */
+    void allowIdleWork() {
+        allowsIdleWork = true;
+    }
+
+    /** While a collection is imminent, no thread that runs Java code is in the idle class. */
+    void setCollectionImminent(boolean isImminent) {
+        isCollectionImminent = isImminent;
+    }
+
     /** {@code intervalNanos} is the time since the previous call. */
     void classifyThreads(long intervalNanos, boolean hasSpareTime) throws IOException {
         updateThreadList();
         measureThreads(COMPACTION_NAME, compactionFloor, intervalNanos);
         measureThreads(WORKER_NAME, workerFloor, intervalNanos);
+        if (allowsIdleWork) {
+            measureThreads(FLUSH_NAME, flushFloor, intervalNanos);
+            measureThreads(MERGE_NAME, mergeFloor, intervalNanos);
+        }
         statesById.forEach((threadId, state) -> {
             SchedulingClass selected = selectClass(state.name, hasSpareTime && canRaisePriority);
             if (selected != state.requestedClass) {
@@ -120,11 +142,12 @@ final class ThreadClassifier {
 
     private SchedulingClass selectClass(String threadName, boolean canLowerPriority) {
         return switch (threadName) {
-            case WORKER_NAME -> applyFloor(workerFloor, SchedulingClass.BATCH);
+            case WORKER_NAME -> selectWorkerClass(canLowerPriority);
             case KEY_SCANNER_NAME, "warm-up" -> SchedulingClass.BATCH;
             case COMPACTION_NAME ->
                 applyFloor(compactionFloor, canLowerPriority ? SchedulingClass.IDLE : SchedulingClass.BULK);
-            case "rocksdb:high", "store-merge" -> canLowerPriority ? SchedulingClass.BATCH : SchedulingClass.BULK;
+            case FLUSH_NAME -> canLowerPriority ? selectLowClass(flushFloor, false) : SchedulingClass.BULK;
+            case MERGE_NAME -> canLowerPriority ? selectLowClass(mergeFloor, true) : SchedulingClass.BULK;
             case "C2 CompilerThre" -> canLowerPriority ? lowCompilerClass : SchedulingClass.BULK;
             case "apply", "apply-writer", "store-maintenan", "log-reader", "C1 CompilerThre", HANDSHAKE_NAME ->
                 SchedulingClass.BULK;
@@ -137,6 +160,19 @@ final class ThreadClassifier {
                         ? SchedulingClass.REAL_TIME
                         : SchedulingClass.NORMAL;
         };
+    }
+
+    private SchedulingClass selectWorkerClass(boolean canLowerPriority) {
+        return allowsIdleWork && canLowerPriority && workerFloor.getLevel() != ProcessorFloor.Level.RAISED
+                ? selectLowClass(workerFloor, true)
+                : applyFloor(workerFloor, SchedulingClass.BATCH);
+    }
+
+    /** Linux wakes a request thread on a processor that runs only idle-class threads as if that were free. */
+    private SchedulingClass selectLowClass(ProcessorFloor floor, boolean runsJavaCode) {
+        return allowsIdleWork && floor.getLevel() == ProcessorFloor.Level.LOW && !(runsJavaCode && isCollectionImminent)
+                ? SchedulingClass.IDLE
+                : SchedulingClass.BATCH;
     }
 
     private static SchedulingClass applyFloor(ProcessorFloor floor, SchedulingClass lowClass) {

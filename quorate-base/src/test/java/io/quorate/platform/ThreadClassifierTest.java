@@ -110,6 +110,57 @@ class ThreadClassifierTest {
         assertThat(threads.getFirst().schedulingClass).isEqualTo(expectedClass);
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "backfill, true, false, IDLE",
+        "backfill, true, true, BATCH",
+        "backfill, false, false, BATCH",
+        "store-merge, true, false, IDLE",
+        "store-merge, true, true, BATCH",
+        "store-merge, false, false, BULK",
+        "rocksdb:high, true, true, IDLE",
+        "rocksdb:high, false, false, BULK",
+        "apply, true, false, BULK"
+    })
+    void runsIdleWorkOnlyWithSpareTimeAndJavaCodeOnlyBetweenCollections(
+            String name, boolean isSpareTimeReported, boolean isCollectionImminent, SchedulingClass expectedClass)
+            throws IOException {
+        hasSpareTime = true;
+        requestThreadCount = 0;
+        classifier.allowIdleWork();
+        startThreads(name, 1);
+        simulateSeconds(1);
+
+        hasSpareTime = isSpareTimeReported;
+        classifier.setCollectionImminent(isCollectionImminent);
+        classifier.classifyThreads(INTERVAL_NANOS, hasSpareTime);
+
+        assertThat(threads.getFirst().schedulingClass).isEqualTo(expectedClass);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 0.5", "6, 0.8"})
+    void givesStarvedIdleBuildsTheirFloor(int threadCount, double expectedProcessorCount) throws IOException {
+        hasSpareTime = true;
+        classifier.allowIdleWork();
+        startThreads("backfill", threadCount);
+        simulateSeconds(10);
+
+        assertThat(simulateSeconds(60)).isCloseTo(expectedProcessorCount, within(0.02));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"rocksdb:high", "store-merge"})
+    void movesStarvedFlushesAndMergesOutOfIdleClass(String name) throws IOException {
+        hasSpareTime = true;
+        classifier.allowIdleWork();
+        startThreads(name, 1);
+
+        simulateSeconds(1);
+
+        assertThat(threads.getFirst().schedulingClass).isEqualTo(SchedulingClass.BATCH);
+    }
+
     @Test
     void keepsShortBurstsOfCompactionsInIdleClass() throws IOException {
         hasSpareTime = true;

@@ -146,6 +146,9 @@ public final class Node implements AutoCloseable {
         if (options.memoryProfile() == MemoryProfile.STANDARD) {
             BackgroundScheduler scheduler = new BackgroundScheduler(options.isThreadPlacementEnabled());
             boolean isHostShared = options.isHostShared();
+            if (isHostShared) {
+                scheduler.allowIdleWork();
+            }
             resources.register(PeriodicTask.start(
                     "schedule threads",
                     BackgroundScheduler.ADJUSTMENT_INTERVAL,
