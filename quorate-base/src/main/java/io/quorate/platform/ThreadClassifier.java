@@ -26,6 +26,12 @@ final class ThreadClassifier {
 
     private static final Duration WORKER_DEFICIT = Duration.ofMillis(250);
 
+    /**
+     * In processors. A thread in the idle class often waits for longer than it runs, although a paced build gets its whole
+     * budget, so that class is left only below this rate.
+     */
+    private static final double MIN_IDLE_RATE = 0.4;
+
     private static final Pattern COLLECTOR_NAME = Pattern.compile("VM Thread|GC Thread#\\d+");
 
     /** Twice the collector's threads, so that a long collection leaves processors to other processes. */
@@ -45,8 +51,9 @@ final class ThreadClassifier {
     private final boolean allowsRealTime;
     private final ProcessorFloor compactionFloor;
     private final ProcessorFloor workerFloor;
-    private final ProcessorFloor flushFloor;
-    private final ProcessorFloor mergeFloor;
+    private final ProcessorFloor idleWorkerFloor = new ProcessorFloor(MIN_IDLE_RATE, WORKER_DEFICIT);
+    private final ProcessorFloor flushFloor = new ProcessorFloor(MIN_IDLE_RATE, WORKER_DEFICIT);
+    private final ProcessorFloor mergeFloor = new ProcessorFloor(MIN_IDLE_RATE, WORKER_DEFICIT);
     private final Map<Long, ThreadState> statesById = new HashMap<>();
     private SchedulingClass lowCompilerClass = SchedulingClass.BATCH;
     private boolean allowsIdleWork;
@@ -59,8 +66,6 @@ final class ThreadClassifier {
         allowsRealTime = processorCount >= MIN_PROCESSOR_COUNT_FOR_REAL_TIME;
         compactionFloor = new ProcessorFloor(Math.min(processorCount / 4.0, 2), COMPACTION_DEFICIT);
         workerFloor = new ProcessorFloor(Math.min(processorCount / 10.0, 1), WORKER_DEFICIT);
-        flushFloor = new ProcessorFloor(1, WORKER_DEFICIT);
-        mergeFloor = new ProcessorFloor(1, WORKER_DEFICIT);
     }
 
     /** See {@link BackgroundScheduler#adjustThreads(boolean)}. */
@@ -81,11 +86,11 @@ final class ThreadClassifier {
     /** {@code intervalNanos} is the time since the previous call. */
     void classifyThreads(long intervalNanos, boolean hasSpareTime) throws IOException {
         updateThreadList();
-        measureThreads(COMPACTION_NAME, compactionFloor, intervalNanos);
-        measureThreads(WORKER_NAME, workerFloor, intervalNanos);
+        measureThreads(COMPACTION_NAME, intervalNanos, compactionFloor);
+        measureThreads(WORKER_NAME, intervalNanos, workerFloor, idleWorkerFloor);
         if (allowsIdleWork) {
-            measureThreads(FLUSH_NAME, flushFloor, intervalNanos);
-            measureThreads(MERGE_NAME, mergeFloor, intervalNanos);
+            measureThreads(FLUSH_NAME, intervalNanos, flushFloor);
+            measureThreads(MERGE_NAME, intervalNanos, mergeFloor);
         }
         statesById.forEach((threadId, state) -> {
             SchedulingClass selected = selectClass(state.name, hasSpareTime && canRaisePriority);
@@ -121,7 +126,7 @@ final class ThreadClassifier {
         }
     }
 
-    private void measureThreads(String name, ProcessorFloor floor, long intervalNanos) {
+    private void measureThreads(String name, long intervalNanos, ProcessorFloor... floors) {
         long processorNanos = 0;
         int runnableCount = 0;
         for (Map.Entry<Long, ThreadState> entry : statesById.entrySet()) {
@@ -137,7 +142,9 @@ final class ThreadClassifier {
                 state.processorNanos = activity.processorNanos();
             }
         }
-        floor.recordInterval(intervalNanos, processorNanos, runnableCount);
+        for (ProcessorFloor floor : floors) {
+            floor.recordInterval(intervalNanos, processorNanos, runnableCount);
+        }
     }
 
     private SchedulingClass selectClass(String threadName, boolean canLowerPriority) {
@@ -163,8 +170,8 @@ final class ThreadClassifier {
     }
 
     private SchedulingClass selectWorkerClass(boolean canLowerPriority) {
-        return allowsIdleWork && canLowerPriority && workerFloor.getLevel() != ProcessorFloor.Level.RAISED
-                ? selectLowClass(workerFloor, true)
+        return allowsIdleWork && canLowerPriority && idleWorkerFloor.getLevel() != ProcessorFloor.Level.RAISED
+                ? selectLowClass(idleWorkerFloor, true)
                 : applyFloor(workerFloor, SchedulingClass.BATCH);
     }
 

@@ -139,9 +139,10 @@ class ThreadClassifierTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1, 0.5", "6, 0.8"})
-    void givesStarvedIdleBuildsTheirFloor(int threadCount, double expectedProcessorCount) throws IOException {
-        hasSpareTime = true;
+    @CsvSource({"1, true, 0.4", "6, true, 0.4", "1, false, 0.5", "6, false, 0.8"})
+    void givesStarvedIdleBuildsTheirFloor(int threadCount, boolean isSpareTimeReported, double expectedProcessorCount)
+            throws IOException {
+        hasSpareTime = isSpareTimeReported;
         classifier.allowIdleWork();
         startThreads("backfill", threadCount);
         simulateSeconds(10);

@@ -67,6 +67,7 @@ import io.quorate.node.version.GroupUpgrader;
 import io.quorate.node.warmup.WarmUpTask;
 import io.quorate.platform.BackgroundScheduler;
 import io.quorate.platform.BlockDevices;
+import io.quorate.platform.DescriptorTable;
 import io.quorate.platform.IdleProcess;
 import io.quorate.platform.IoScheduler;
 import io.quorate.platform.ReadDepthLimit;
@@ -144,6 +145,7 @@ public final class Node implements AutoCloseable {
     private Node(NodeOptions options) throws IOException {
         this.options = options;
         if (options.memoryProfile() == MemoryProfile.STANDARD) {
+            DescriptorTable.reserveEntries();
             BackgroundScheduler scheduler = new BackgroundScheduler(options.isThreadPlacementEnabled());
             boolean isHostShared = options.isHostShared();
             if (isHostShared) {
