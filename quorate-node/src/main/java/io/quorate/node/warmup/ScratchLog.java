@@ -11,6 +11,7 @@ import io.quorate.sql.api.StatementContext;
 import io.quorate.store.ApplyExecutor;
 import io.quorate.store.ApplyResult;
 import io.quorate.store.Batch;
+import io.quorate.store.GroupVersion;
 import io.quorate.store.Store;
 import io.quorate.store.payload.CatalogEntry;
 import java.util.List;
@@ -27,10 +28,14 @@ final class ScratchLog implements CommitService, DdlService, ApplyExecutor {
     private final Store store;
     private final Executor applyExecutor;
 
-    /** {@code applyExecutor} has one thread. */
+    /**
+     * Raises {@code store} to the latest group version, whose code a real group runs. {@code applyExecutor} runs its tasks
+     * on the calling thread.
+     */
     ScratchLog(Store store, Executor applyExecutor) {
         this.store = store;
         this.applyExecutor = applyExecutor;
+        var _ = applyPayload(GroupVersion.LATEST.encodeEntry());
     }
 
     @Override

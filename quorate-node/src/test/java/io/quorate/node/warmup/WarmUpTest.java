@@ -2,6 +2,9 @@ package io.quorate.node.warmup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorate.store.GroupVersion;
+import io.quorate.store.Store;
+import io.quorate.store.StoreOptions;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -11,6 +14,15 @@ class WarmUpTest {
     void runsTenSwitchoversAndTenFailovers() {
         assertThat(ScratchGroup.runPromotions(WarmUp.Extent.OPTIMIZED.promotionRoundCount))
                 .isGreaterThan(20);
+    }
+
+    @Test
+    void usesLatestGroupVersion(@TempDir Path directory) {
+        try (Store store = Store.open(directory, StoreOptions.SMALL)) {
+            var _ = new ScratchLog(store, Runnable::run);
+
+            assertThat(store.getGroupVersion()).isEqualTo(GroupVersion.LATEST);
+        }
     }
 
     @Test
