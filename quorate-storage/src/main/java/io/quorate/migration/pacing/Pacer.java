@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,7 +58,7 @@ public final class Pacer {
     private final LatencySignal readLatency = new LatencySignal(MILLISECONDS.toNanos(8), TOLERATED_LOCAL_RATIO);
     private final LatencySignal applyLag = new LatencySignal(MILLISECONDS.toNanos(250), TOLERATED_LOCAL_RATIO);
     private final Map<String, LatencySignal> localSignals = Map.of("read_latency", readLatency, "apply_lag", applyLag);
-    private final Map<String, LatencyReading> unusedReadings = new HashMap<>();
+    private final AtomicReference<@Nullable LatencyReading> unusedWriteReading = new AtomicReference<>();
     private final RateLimiter workerTime = new RateLimiter();
     private final LoadDetector load = new LoadDetector();
     private final BaselinePauses baselinePauses;
@@ -72,7 +73,7 @@ public final class Pacer {
     private long writeReadingNanos = adjustmentNanos;
     private long pauseStartNanos = adjustmentNanos - MIN_PAUSE_INTERVAL_NANOS;
     private long pauseEndNanos = pauseStartNanos;
-    private boolean isBehind;
+    private volatile boolean isBehind;
     private long lastEpoch;
     private long polledLimitNanos;
     private volatile @Nullable String throttleReason;
@@ -121,11 +122,14 @@ public final class Pacer {
                 : Optional.of(new LatencyReading(polledLimitNanos, 0, 0));
     }
 
-    /** Uses a reading of the primary, and keeps its limit in case this node is promoted. */
-    public synchronized void acceptWriteReading(LatencyReading reading, boolean isBuildBehind) {
+    /**
+     * Uses a reading of the primary, and keeps its limit in case this node is promoted. The replication thread calls it,
+     * and so must not wait for this monitor, which a preempted worker may hold.
+     */
+    public void acceptWriteReading(LatencyReading reading, boolean isBuildBehind) {
         isBehind = isBuildBehind;
         writeLatency.setLimit(reading.limitNanos());
-        unusedReadings.put(WRITE_SIGNAL_NAME, reading);
+        unusedWriteReading.set(reading);
     }
 
     /** Records the duration of a short read. A sample of the reads is enough. */
@@ -212,9 +216,13 @@ public final class Pacer {
             loadedBudget = MIN_BUDGET;
             recoveryNanos = 0;
         }
-        LatencyReading writeReading = unusedReadings.get(WRITE_SIGNAL_NAME);
-        if (writeReading != null && writeReading.showsBacklog() && nowNanos - pauseStartNanos < MAX_PAUSE_NANOS) {
-            pauseEndNanos = nowNanos + PAUSE_STEP_NANOS;
+        Map<String, LatencyReading> unusedReadings = new HashMap<>();
+        LatencyReading writeReading = unusedWriteReading.getAndSet(null);
+        if (writeReading != null) {
+            unusedReadings.put(WRITE_SIGNAL_NAME, writeReading);
+            if (writeReading.showsBacklog() && nowNanos - pauseStartNanos < MAX_PAUSE_NANOS) {
+                pauseEndNanos = nowNanos + PAUSE_STEP_NANOS;
+            }
         }
         localSignals.forEach(
                 (name, signal) -> unusedReadings.put(name, signal.takeReading().limitExcess()));
@@ -231,7 +239,6 @@ public final class Pacer {
         } else if (getBudget(nowNanos) == workerCount) {
             throttleReason = null;
         }
-        unusedReadings.clear();
     }
 
     private void adjustBudget(double excessFraction, long intervalNanos) {
