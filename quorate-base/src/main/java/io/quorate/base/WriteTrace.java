@@ -33,6 +33,8 @@ public final class WriteTrace {
     private @Nullable WritePhase phase;
 
     private boolean isWrite;
+    public long connectionId;
+    private final long[] marks = new long[5];
     private long startNanos;
     private long startCollectionNanos;
     private long startProcessorNanos;
@@ -101,11 +103,23 @@ public final class WriteTrace {
                 return Map.of();
             }
             endPhase(clocks, lastPhase);
+            Probe.record(2, connectionId, marks[0], marks[1], marks[2], marks[3], marks[4], phaseNanos.getOrDefault(WritePhase.LOCK, 0L));
             return phaseNanos;
         }
     }
 
     private void startPhase(Clocks counters, WritePhase next) {
+        int mark = switch (next) {
+            case EXECUTION -> 0;
+            case BATCH -> 1;
+            case FSYNC -> 2;
+            case APPLY -> 3;
+            case QUEUE -> phase == WritePhase.APPLY ? 4 : -1;
+            default -> -1;
+        };
+        if (mark >= 0 && marks[mark] == 0) {
+            marks[mark] = startNanos;
+        }
         phase = next;
         if (next == WritePhase.EXECUTION) {
             startProcessorNanos = counters.getProcessorNanos();

@@ -77,6 +77,7 @@ final class LogWriter implements AutoCloseable {
             if (remaining == 1) {
                 files.syncChanges();
                 isSyncing = false;
+                io.quorate.base.Probe.record(7, startNanos);
                 latencyRecorder.accept(System.nanoTime() - startNanos);
                 request.completion().run();
             }

@@ -89,7 +89,9 @@ public final class MainJob {
     public static ControlledResult runHalf(
             Supplier<TargetGroup> groups, BenchSettings settings, @Nullable Duration t0, boolean hasControl) {
         FaultPlan plan = t0 == null ? new FaultPlan.None() : new MainJobFaults(t0);
-        MigrationResult result = MigrationRun.runWithFaults(groups, settings, plan);
+        MigrationResult result = System.getenv("CONTROL") != null
+                ? MigrationRun.tryRun(groups, settings, plan, Duration.ofSeconds(Long.parseLong(System.getenv("CONTROL")))).orElseThrow()
+                : MigrationRun.runWithFaults(groups, settings, plan);
         return new ControlledResult(result, hasControl ? runControl(groups, settings, plan, result) : null);
     }
 

@@ -190,6 +190,7 @@ public final class MigrationRun {
         long baselineNanos = Timing.getNanos();
         deadline.sleepAtMost(getBaselineLength());
         long submitNanos = Timing.getNanos();
+        io.quorate.base.Probe.record(9, baselineNanos);
         if (!deadline.isExpired()) {
             submitMigration(target, tasks, submitNanos);
             plan.scheduleFaults(target, tasks, () -> getEndNanos() != Timing.NEVER);

@@ -36,6 +36,7 @@ public final class SqlSession implements AutoCloseable {
     private @Nullable Thread requestThread;
     private boolean aborted;
     private int connectionCount;
+    public long threadId;
 
     /** @param responseTimeout the longest wait for a reply; zero for no limit */
     public SqlSession(Duration responseTimeout) {
@@ -155,6 +156,7 @@ public final class SqlSession implements AutoCloseable {
             connection = connectionSource.getConnection(target);
             connection.setNetworkTimeout(Runnable::run, (int) responseTimeout.toMillis());
             connectionCount++;
+            threadId = connection.unwrap(org.mariadb.jdbc.Connection.class).getThreadId();
         } catch (SQLException e) {
             throw new NotSentException(e);
         }

@@ -64,7 +64,9 @@ final class TableWriter {
         try (SqlSession session = router == null ? monitor.createPrimarySession() : new SqlSession(Duration.ZERO)) {
             while (tasks.isRunning()) {
                 int request = schedule.waitForNextRequest();
+                long sentNanos = System.nanoTime();
                 if (commitWrites(session, chooseWrites(settings, random))) {
+                    io.quorate.base.Probe.record(1, session.threadId, schedule.getScheduledNanos(request), sentNanos);
                     schedule.recordCompletion(request, Timing.getNanos());
                 }
             }

@@ -21,7 +21,7 @@ import java.util.concurrent.TimeUnit;
 
 /** Traces a random sample of the statements, and sums the phases of the writes among them. Thread-safe. */
 public final class WriteTracer implements MultiCollector {
-    private static final int STATEMENTS_PER_TRACE = 32;
+    private static final int STATEMENTS_PER_TRACE = 8;
     private static final long MIN_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private static final class Sums {

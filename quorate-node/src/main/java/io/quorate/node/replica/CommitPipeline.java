@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * commit, or after {@link #MAX_HOLD_NANOS}, which keeps several batches in flight on a slow network or disk.
  */
 final class CommitPipeline implements CommitService {
-    private static final long MAX_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final long MAX_HOLD_NANOS = TimeUnit.MICROSECONDS.toNanos(Integer.getInteger("probe.hold", 1000));
 
     /**
      * A batch costs every node an fsync and several wake-ups. Holding the next one for this long per request makes
@@ -267,6 +267,7 @@ final class CommitPipeline implements CommitService {
             }
         }
         if (lastAppendedIndex != previousIndex) {
+            io.quorate.base.Probe.record(3, lastAppendedIndex, nowNanos);
             admission.recordAppend(lastAppendedIndex);
             nextBatchNanos = nowNanos + requestCount * PACING_NANOS_PER_REQUEST;
             holdTimer = executor.scheduleInput(this::drainRequests, MAX_HOLD_NANOS);

@@ -366,6 +366,7 @@ public final class ReplicationDriver implements AutoCloseable {
     private final class ProtocolEffects implements ReplicationListener {
         @Override
         public void onCommitIndexAdvanced(long commitIndex) {
+            io.quorate.base.Probe.record(4, commitIndex);
             log.setCommitIndex(commitIndex);
             commits.getTraces().recordCommit(commitIndex);
             feeder.advanceCommitIndex(commitIndex);
@@ -428,6 +429,9 @@ public final class ReplicationDriver implements AutoCloseable {
             promotions.recordMessage(sender, envelope);
             if (envelope.message() instanceof Message.Append append
                     && envelope.epoch() >= state.getRoleState().epoch()) {
+                if (!append.entries().isEmpty()) {
+                    io.quorate.base.Probe.record(5, append.entries().getLast().index());
+                }
                 readGate.recordAppend(append.commitIndex(), feeder.getCommitIndex(), System.nanoTime());
             }
             if (!(envelope.message() instanceof Message.Append append)
@@ -455,6 +459,7 @@ public final class ReplicationDriver implements AutoCloseable {
     private final class DiskInputs implements LogListener {
         @Override
         public void onSynced(long sequence) {
+            io.quorate.base.Probe.record(6, log.getDurableIndex());
             commits.getTraces().recordSync(log.getDurableIndex());
             protocol.onSynced(sequence);
         }

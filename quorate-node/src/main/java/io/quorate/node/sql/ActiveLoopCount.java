@@ -9,7 +9,7 @@ import java.util.function.BooleanSupplier;
  */
 final class ActiveLoopCount {
     /** With one loop, a slow statement would delay every client. */
-    private static final int MIN_COUNT = 2;
+    private static final int MIN_COUNT = Integer.getInteger("probe.loops", 2);
 
     /** Longer than a garbage collection and its backlog, which more loops would not shorten. */
     static final long SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);

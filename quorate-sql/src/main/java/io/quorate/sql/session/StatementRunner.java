@@ -118,6 +118,9 @@ final class StatementRunner {
     }
 
     void start() {
+        if (control.getTrace().isEnabled()) {
+            control.getTrace().connectionId = session.options.connectionId();
+        }
         CompletableFuture<?> condition = load.findStartCondition();
         if (condition == null) {
             runAttempts();

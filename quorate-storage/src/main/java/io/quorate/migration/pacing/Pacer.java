@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Pacer {
     /** In processors. No latency takes the budget below it, so that every build finishes. */
-    public static final double MIN_BUDGET = 0.6;
+    public static final double MIN_BUDGET = Integer.getInteger("probe.budget", 60) / 100.0;
 
     /** The floor of a replica that has lost time, as in a restart, and may be needed for the majority. */
     static final double CATCH_UP_BUDGET = 2 * MIN_BUDGET;
