@@ -37,6 +37,8 @@ final class ThreadClassifier {
     /** Twice the collector's threads, so that a long collection leaves processors to other processes. */
     private static final int MIN_PROCESSOR_COUNT_FOR_REAL_TIME = 8;
 
+    private static final Pattern IDLE_NAMES = Pattern.compile(System.getProperty("probe.idle", "none"));
+
     private static final class ThreadState {
         private String name = "";
         private int classificationCount;
@@ -148,6 +150,9 @@ final class ThreadClassifier {
     }
 
     private SchedulingClass selectClass(String threadName, boolean canLowerPriority) {
+        if (canLowerPriority && IDLE_NAMES.matcher(threadName).lookingAt()) {
+            return SchedulingClass.IDLE;
+        }
         return switch (threadName) {
             case WORKER_NAME -> selectWorkerClass(canLowerPriority);
             case KEY_SCANNER_NAME, "warm-up" -> SchedulingClass.BATCH;
