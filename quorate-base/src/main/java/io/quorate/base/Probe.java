@@ -29,6 +29,40 @@ public final class Probe {
         }
     }
 
+    private static volatile long pollNanos;
+    private static boolean isWatching;
+
+    /** Samples the stack of the calling thread while it has not called this for 4 ms. */
+    public static void watchThread() {
+        pollNanos = System.nanoTime();
+        if (isWatching || BUFFER == null) {
+            return;
+        }
+        isWatching = true;
+        Thread watched = Thread.currentThread();
+        Thread.ofPlatform().name("watch").daemon().start(() -> {
+            try (var output = new java.io.PrintStream(System.getenv("QUORATE_PROBE_DIRECTORY") + "/stacks-" + ProcessHandle.current().pid())) {
+                while (true) {
+                    java.util.concurrent.locks.LockSupport.parkNanos(2_000_000);
+                    long nowNanos = System.nanoTime();
+                    if (nowNanos - pollNanos > 4_000_000) {
+                        StringBuilder line = new StringBuilder().append(nowNanos);
+                        StackTraceElement[] frames = watched.getStackTrace();
+                        if (frames.length == 0 || frames[0].getMethodName().startsWith("epollWait")) {
+                            continue;
+                        }
+                        for (StackTraceElement frame : frames) {
+                            line.append(' ').append(frame.getClassName()).append('.').append(frame.getMethodName());
+                        }
+                        output.println(line);
+                    }
+                }
+            } catch (IOException e) {
+                throw new IllegalStateException(e);
+            }
+        });
+    }
+
     public static void record(long kind, long... values) {
         if (BUFFER != null) {
             int index = COUNT.getAndIncrement();

@@ -278,6 +278,7 @@ public final class ReplicationDriver implements AutoCloseable {
     }
 
     private int pollProtocol() {
+        io.quorate.base.Probe.watchThread();
         long appliedIndex = applyLoop.getAppliedIndex();
         protocol.onApplied(appliedIndex);
         long partCount = applyLoop.getPartCount();
