@@ -148,7 +148,7 @@ public final class Node implements AutoCloseable {
             DescriptorTable.reserveEntries();
             BackgroundScheduler scheduler = new BackgroundScheduler(options.isThreadPlacementEnabled());
             boolean isHostShared = options.isHostShared();
-            if (isHostShared) {
+            if (isHostShared && !Boolean.getBoolean("probe.nice")) {
                 scheduler.allowIdleWork();
             }
             resources.register(PeriodicTask.start(

@@ -6,6 +6,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 final class RateLimiter {
     private static final long BURST_NANOS = MILLISECONDS.toNanos(20);
 
+    private static final long CREDIT_NANOS = MILLISECONDS.toNanos(Integer.getInteger("probe.credit", 20));
+
     private long availableNanos = System.nanoTime();
 
     /**
@@ -13,7 +15,7 @@ final class RateLimiter {
      * tends to wake a thread on a processor that is busy.
      */
     synchronized long reserve(long costNanos, long nowNanos) {
-        long delayNanos = Math.max(availableNanos - nowNanos, -BURST_NANOS) + costNanos;
+        long delayNanos = Math.max(availableNanos - nowNanos, -CREDIT_NANOS) + costNanos;
         availableNanos = nowNanos + delayNanos;
         return delayNanos < BURST_NANOS ? 0 : delayNanos;
     }

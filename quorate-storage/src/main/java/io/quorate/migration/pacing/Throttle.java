@@ -22,13 +22,13 @@ public final class Throttle {
     /** The longest that a worker runs between two checks of the controls. */
     private static final long SLICE_NANOS = MICROSECONDS.toNanos(1000);
 
-    private static final long YIELD_INTERVAL_NANOS = MICROSECONDS.toNanos(200);
+    private static final long YIELD_INTERVAL_NANOS = MICROSECONDS.toNanos(Integer.getInteger("probe.yield", 200));
     private static final long TASK_START_INTERVAL_NANOS = 10 * SLICE_NANOS;
 
     private static final int BYTES_PER_CLOCK_READ = 32 << 10;
     private static final int ENTRY_COST_BYTES = 256;
     /** A task also waits for the disk, and one in the idle class for a processor. */
-    private static final int NODE_TASKS_PER_PROCESSOR = 2;
+    private static final int NODE_TASKS_PER_PROCESSOR = Integer.getInteger("probe.tasks", 2);
 
     private static final int WORKER_TASKS_PER_PROCESSOR = 5;
 
