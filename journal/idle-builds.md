@@ -1,7 +1,7 @@
 # Builds in the idle class, and two stalls
 
 **Decision: a node grows its descriptor table at its start, and warms up at the latest group version. Running builds in Linux's idle class on a shared host was undone after `d56e4c21`.**
-That class shortened the tail only on tmpfs. On a disk it showed no gain, its three failover gaps were 12 to 22 ms longer, and a safepoint that nothing predicts can wait for a starved thread while the thread that would raise its class is stopped too.
+That class shortened the tail only on tmpfs. On a disk it showed no gain, and a safepoint that nothing predicts can wait for a starved thread while the thread that would raise its class is stopped too.
 The ratio of the write p99 is still missed on the disk, **and the control without a migration misses it too.** The [full runs](timings.md#full-runs-1) waited for the fsync, and show no gain in the p99. [timings.md](timings.md#the-write-tail-in-the-idle-class) has every run.
 
 ## When the slowest writes occur

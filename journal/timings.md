@@ -341,6 +341,21 @@ Seventeen more runs were stopped by the script, because the host withheld over f
 The slowest writes of every run waited mostly for the fsync, so this machine shows no gain in the p99, and the ranges of the rates overlap.
 Both runs with a slow start belong to d56e4c21. Their cause was not traced; 822ea185 had one in the series below. Its three failover gaps are 12 to 22 ms longer than those of the preceding runs of 822ea185.
 
+### Without the idle class
+
+The same command on another machine, after that class was undone. All runs were verified and correct, and none was valid.
+
+| Commit | Rows/s | Write p99 before → during, ms | Read p99 during, ms | Gaps: kill; cut-over, ms | Failed limits | CPU, s | Withheld, s |
+|---|---|---|---|---|---|---|---|
+| 822ea185 | 127,054 | 1,411 → 3,049 | 8,405 | 174; 37 | Void: the generator fell behind | 3,314 | 1,265 |
+| 2ba809af | 169,532 | 24 → 32 | 44 | 85; 9 | Void: the generator fell behind | 2,655 | 499 |
+| 822ea185 | 395,493 | 19 → 22 | 20 | No kill; 18 | Void: the cut-over preceded the kill | 2,665 | 320 |
+| 2ba809af | 110,954 | 6.5 → 823 | 2,741 | 140; 17 | Ratio, both windows, both p99.9 | 2,957 | 188 |
+| 822ea185 | 185,420 | 4.6 → 17.9 | 4.5 | 60; 14 | Ratio 3.9, write window | 2,662 | 1.0 |
+| 2ba809af | 168,125 | 4.8 → 11.7 | 5.5 | 90; 15 | Ratio 2.4 | 2,723 | 1.6 |
+
+Only the last pair had a quiet host. **Its failover gap is again longer than that of 0.3.0, so the idle class was not the cause.** With the three pairs above, that is 74 to 96 ms against 60 to 74, and was not traced.
+
 ### afa8fc26 against 0.3.0, and the rate of 0.2.0
 
 The same command with `--cool-down 1s --no-verify`:

@@ -44,6 +44,7 @@ The fix of `child-insert-locks-whole-parent-row` was undone afterwards. The scri
 | `Level0MergerTest` | Replaced by `TieredMergerTest`, with the class that it tested. | **Looser by design:** the bound on space is 28% instead of 10%, and throttled builds now use the tiers too. The cases of crashes, refusals, scans and backlogs remain. |
 | `PendingImageTest`, `TransactionTest` | Their waiting `UPDATE` has a condition now, since one without is answered early. | The assertions are unchanged, and apply to fewer statements. |
 | `ComparisonRecordTest` | Lost tables are a deleted directory instead of an applied index of 0, which also follows a crash. | Right and as strict |
+| `GenerationTrackerTest`, `GroupStateTest`, `ReadBalancerTest`, `DecoderFuzzTest`, `ArchiveTest`, `SegmentPoolTest`, `NodeEligibilityTest`, `ReadingCommandTest` | Signatures or text | As strict |
 | `RestoredRolloutIT` | The cancellation no longer requires g2 to start first. | Otherwise as strict |
 | `DiskFaultIT`, `DirectoryLayoutIT`, `CompactionDeferralTest`, `ApplyAfterDamageTest`, `SnapshotTransferTest`, `LookupFallbackTest`, `TreeShapeTest` | [Setup or waits](test-determinism-0.4.0.md) | As strict |
 | The script `operator/way-back-filter-lost-at-restart` | A copy adds the manual's new line in the option file; the original types the former statements and exits with 1. | As strict; the copy fails on 0.3.0. |
